@@ -126,3 +126,30 @@ Only the last two were built. Each has a test in `mirror/witnesses_test.go` that
 To the mirror and to that witness, this is bit for bit a power cut at the time of the backup, with the other witnesses down. Any rule gives both the same answer.
 To withhold there is the 503 after an ordinary reboot. To prevent the first condition, `/latest` must stop moving whenever any witness is silent, as a dead one is.
 Either is a common cost for a hole that needs a restore and two faults on opposite sides, so it stays, in `docs/limits.md`. Slipway's own clients and pinned URLs are not affected.
+
+## Quorums that intersect
+
+The hole above stayed in 0.8.0, where 0.7.0 had withheld. A model then showed an easier one: [a former source](bugs/rollback-after-a-change-of-source-goes-back.md) vouches for good. A wrong answer outranks a wait, so we looked again at what a strict rule must cost.
+
+The argument above stands. If the origin alone is enough to be told, the peers alone can't be enough to vouch, and the other way round. Something must wait; the question is where that is rarest.
+
+| Option | Outcome |
+|---|---|
+| Each switch needs most nodes and most peers | Either can then vouch alone. But in a fleet of two, one dead mirror freezes the other's `/latest`, and so does an outage while a slow mirror finishes a version. |
+| A witness's word lapses | The freeze is as long as the longest stop that a mirror may have. No value suits both. |
+| One majority of all seven | The same freezes in small fleets. |
+| No peers at all | Strict and simple, but every reboot in an outage gives 503, as in 0.7.0. |
+| Strict unless no node answers, and then as in 0.8.0 | It keeps every reboot. The hole stays for a restore during an outage. We nearly chose it. |
+| **Either half is enough to be told, and both majorities must vouch. In an outage, a pledge to the peers** | Chosen. No single failure freezes `/latest`. |
+
+Only the last was built. A pledge has a name of its own, on the disk, so only a disk from that outage can use it, and its retraction leaves the ordinary watermark alone.
+A backup names the witnesses of its day, so any change of them gives the disk a new name, and the old one gets a watermark that nothing can pass.
+
+**Costs.**
+
+- After a switch, readers of `/latest` and unpinned URLs wait for one round trip to the nearer half, less the commit's own time. `/head`, numbered URLs and relaying don't wait.
+- A mirror that boots in an outage gives 503 until the origin is back, unless it saw the outage before it stopped. That takes a clean stop, or up to 30 s.
+- A mirror that reboots while it is behind gives 503 until it has caught up if two of its four peers, or one of its sources, are down or have restarted meanwhile. 0.8.0 needed only one witness.
+
+**What remains.** A mirror can't wait for ever for witnesses that it has left. One that stays up, and is out of the mirror's reach from the backup to the restore, still vouches if the restored settings name it. So do the peers of a pledge, for a backup from that outage in a later one: our first version waited an hour for those, but a disaster often takes peers too. Each is told as soon as it can be, for 30 days.
+A single run with `--once`, and a mirror's very first version, don't wait for witnesses either.

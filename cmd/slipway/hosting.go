@@ -68,9 +68,7 @@ func (h hosted) run(ctx context.Context) error {
 	}
 	go func() {
 		for range h.hangups {
-			if err := h.reload(); err != nil {
-				newLogger().Warn("the settings were not reloaded", "cause", err)
-			}
+			h.host.NoteReload(h.reload())
 		}
 	}()
 	return h.serve(ctx, listener)

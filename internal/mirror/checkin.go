@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/release"
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/transfer/fetch"
@@ -288,12 +289,17 @@ func (m *Mirror) whyWithheld() error {
 	if version == 0 {
 		return err
 	}
-	_, release, err := m.store.AcquireWhole(version)
+	root, release, err := m.store.AcquireWhole(version)
 	if err != nil {
 		return fmt.Errorf("version %d: %w", version, err)
 	}
 	release()
-	return cmp.Or(m.checkNotCutOff(), m.floor.whyInDoubt(version))
+	if keys := m.board.Chain(); keys.Seq() > 1 {
+		if _, err := keys.OpenRoot(root.Note); errors.Is(err, trust.ErrAbandoned) {
+			return err
+		}
+	}
+	return cmp.Or(m.checkNotCutOff(), m.whyLatestLags(version))
 }
 
 // applyAdvice takes from a check-in's reply whether the mirror is listed, and the highest

@@ -3,8 +3,8 @@ package mirror
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +21,8 @@ const (
 	checkpointHeadStart = 2 * time.Second
 	// firstCheckpointWait is how long a new mirror leaves that to its relays, which may have started after it.
 	firstCheckpointWait = 2 * firstPlanWait
-	// checkpointTimeout is how long one source has to send it, before the origin is asked.
-	checkpointTimeout = time.Minute
+	// checkpointPatience is how long a source may send nothing of one that a version needs.
+	checkpointPatience = time.Minute
 )
 
 // A checkpointOffer is a source's claim that it has a checkpoint. A nil source is the origin.
@@ -155,30 +155,9 @@ func (f *checkpointFetcher) known() checkpoint.Position {
 // fetch asks the source and then the origin's nodes, until the offered checkpoint is held.
 // It fails only if none of them gave any, since the offer may have been a lie.
 func (f *checkpointFetcher) fetch(ctx context.Context, offer checkpointOffer) error {
-	if offer.source != nil && f.lacks(offer.at) {
-		asking, cancel := context.WithTimeout(ctx, checkpointTimeout)
-		_ = f.board.FetchCheckpoint(asking, offer.source) // the origin is asked next
-		cancel()
-	}
-	return f.askOrigins(ctx, func() bool { return f.lacks(offer.at) })
-}
-
-// askOrigins asks the origin's nodes in turn while a checkpoint is wanted. It fails if all of them do.
-func (f *checkpointFetcher) askOrigins(ctx context.Context, wanted func() bool) error {
-	origins := f.origins()
-	var failures []error
-	for _, i := range rand.Perm(len(origins)) {
-		if !wanted() {
-			return nil
-		}
-		if err := f.board.FetchCheckpoint(ctx, origins[i]); err != nil {
-			failures = append(failures, err)
-		}
-	}
-	if len(failures) == 0 || len(failures) < len(origins) {
-		return nil
-	}
-	return fmt.Errorf("fetch the checkpoint: %w", errors.Join(failures...))
+	origins := slices.Clone(f.origins())
+	rand.Shuffle(len(origins), func(i, j int) { origins[i], origins[j] = origins[j], origins[i] })
+	return f.board.SeekCheckpoint(ctx, offer.source, origins, func() bool { return f.lacks(offer.at) })
 }
 
 // catchUp is run for a mirror that syncs once. It fails unless it gets any checkpoint that has been offered.
@@ -212,10 +191,14 @@ func (m *Mirror) requireCheckpoint(ctx context.Context, source *wire.Client, roo
 	if covered() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
+	ctx, cancel := wire.WhileFlowing(ctx, checkpointPatience)
 	defer cancel()
-	if _ = m.board.FetchCheckpoint(ctx, source); covered() {
+	err := m.board.FetchCheckpoint(ctx, source)
+	if covered() {
 		return nil
+	}
+	if err != nil && !errors.Is(err, fail.ErrNotFound) {
+		return fail.As(fail.ErrUnavailable, "the checkpoint of %s can't be fetched: %v", source, err)
 	}
 	return fail.As(fail.ErrUnavailable, "%s has version %d without its checkpoint, so it may be leaving out a takedown: bring it up to date with release 0.6.0 or later", source, claimed.Version)
 }

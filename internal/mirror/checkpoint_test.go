@@ -2,8 +2,10 @@ package mirror
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -211,5 +213,50 @@ func TestAFixedSourcesVersionNeedsItsCheckpoint(t *testing.T) {
 			t.Errorf("it took version %d", held)
 		}
 		m.await(u.publishWithID(files{"a": noise(3, 100)}))
+	})
+}
+
+func TestOnceTakesALargeCheckpointAgainOnASlowLink(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		c.Source, c.Once, c.DownloadLimit = []URL{URL(u.URL)}, true, 10e3
+		u.grant(3000)
+		for i := range byte(2) {
+			version := u.publishWithID(files{"a": {i}})
+			m := must(Open(c, logTo(t)))
+			synced, err := m.SyncOnce(t.Context(), 10*time.Second)
+			if check(t, errors.Join(err, m.Close())); synced.Version != version {
+				t.Fatalf("it has version %d", synced.Version)
+			}
+			u.rotate()
+		}
+	})
+}
+
+func TestACheckpointThatIsCutShortIsResumed(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		u.grant(3000)
+		size := len(u.board.State().Checkpoint.Encode(0))
+		reader := serve.New(serve.Config{Store: u.store, Board: u.board, Node: u})
+		var sent atomic.Int64
+		u.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+			if !strings.HasPrefix(r.URL.Path, wire.PathCheckpoint) {
+				return false
+			}
+			whole := httptest.NewRecorder()
+			reader.ServeHTTP(whole, r)
+			w.Header().Set("Content-Length", fmt.Sprint(whole.Body.Len()))
+			n, _ := w.Write(whole.Body.Next(size / 4))
+			sent.Add(int64(n))
+			if whole.Body.Len() > 0 {
+				u.grant(1) // it moves on meanwhile
+			}
+			return true
+		}))
+		m := start(t, u.config())
+		time.Sleep(time.Minute)
+		if m.wantCheckpointOf(u); sent.Load() > int64(size+size/10) {
+			t.Errorf("a checkpoint of %d bytes took %d", size, sent.Load())
+		}
 	})
 }

@@ -2,12 +2,15 @@ package mirror
 
 import (
 	"cmp"
+	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/delta"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/serve/host"
@@ -43,18 +46,13 @@ type Config struct {
 	serve.Settings
 }
 
-// LoadConfig reads a config file. Its relative paths start from the file's own
-// folder, so that it means the same under cron, systemd and a shell.
+// LoadConfig reads a config file.
 func LoadConfig(path string) (Config, error) {
 	var c Config
 	if err := config.Decode(path, &c); err != nil {
 		return Config{}, err
 	}
-	for _, setting := range []*string{&c.Repo, &c.Key, &c.Data, &c.Seed} {
-		if *setting != "" && !filepath.IsAbs(*setting) {
-			*setting = filepath.Join(filepath.Dir(path), *setting)
-		}
-	}
+	config.StartFrom(path, &c.Repo, &c.Key, &c.Data, &c.Seed)
 	c.ResolvePaths(path)
 	c.StartFrom(path)
 	return c, nil
@@ -78,11 +76,16 @@ func (c Config) Validate() error {
 	case c.Seed != "" && inside(c.Seed, c.Data):
 		return fail.As(fail.ErrUsage, "--data is inside --seed, which is never written to: choose a folder outside it")
 	}
-	return quota.CheckLimit(c.MonthlyLimit)
+	return cmp.Or(quota.CheckLimits(c.MonthlyLimit, c.KeepFree), c.SyncHours.CheckZone(os.Getenv("TZ"), time.Local))
 }
 
 // storeMemory is the store's part of the memory, or 0 for its default. More than a GiB gains it nothing.
 func (c Config) storeMemory() units.Bytes { return min(c.Memory/25*4, 1<<30) }
+
+// patchMemory is the part for rebuilding xz files: one usual file's, and a quarter of any memory beyond the default.
+func (c Config) patchMemory() int64 {
+	return delta.UsualSlowMemory + int64(max(c.Memory, serve.DefaultMemory)-serve.DefaultMemory)/4
+}
 
 // HeapLimit is the Go runtime's soft limit, which keeps the mirror within its memory.
 func (c Config) HeapLimit() int64 { return int64(cmp.Or(c.Memory, serve.DefaultMemory) / 40 * 33) }

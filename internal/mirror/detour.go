@@ -14,20 +14,9 @@ import (
 // detourAfter is how long a witness may leave a new watermark unanswered before a relay is asked to pass it on.
 const detourAfter = time.Second
 
-// A route brings watermarks to one witness. A mirror that is cut off from a witness still gets versions through
-// its relays, so the watermarks go back the same way. Otherwise the witness would vouch for a backup from before the cut.
-type route struct {
-	witnesses *witnesses
-	witness   *wire.Client
-	// messenger passed on the last watermark, if that didn't arrive directly. It is asked at once for the next.
-	messenger *wire.Client
-}
-
-// deliver returns once the witness has the report, or else with the error of the direct way.
-func (r *route) deliver(ctx context.Context, report wire.Watermark) error {
-	if report.Version == 0 {
-		return nil
-	}
+// deliver returns once the witness has the report, or else with the error of the direct way. A mirror that is
+// cut off from a witness still gets versions through its relays, so the watermarks go back the same way.
+func (r *reporter) deliver(ctx context.Context, report wire.Watermark) error {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	last, patience := r.messenger, detourAfter
@@ -43,7 +32,7 @@ func (r *route) deliver(ctx context.Context, report wire.Watermark) error {
 		passedOn <- messenger
 	}
 	timer := time.AfterFunc(patience, detour)
-	err := r.witnesses.tell(ctx, r.witness, report)
+	err := r.tell(ctx, report)
 	r.messenger = nil
 	if timer.Stop() && err != nil {
 		detour()
@@ -59,8 +48,8 @@ func (r *route) deliver(ctx context.Context, report wire.Watermark) error {
 
 // detour asks the last messenger, the announcer and one relay at random, in turn.
 // It returns the one that passed the report on, or nil.
-func (r *route) detour(ctx context.Context, last *wire.Client, report wire.Watermark) *wire.Client {
-	sources := r.witnesses.sources
+func (r *reporter) detour(ctx context.Context, last *wire.Client, report wire.Watermark) *wire.Client {
+	sources := r.sources
 	relays := sources.relays()
 	if len(relays) == 0 {
 		return nil
@@ -74,7 +63,7 @@ func (r *route) detour(ctx context.Context, last *wire.Client, report wire.Water
 			continue
 		}
 		asked = append(asked, relay.String())
-		if relay.PassOnWatermark(ctx, r.witness.String(), r.witnesses.ids, report) == nil {
+		if relay.PassOnWatermark(ctx, r.witness.String(), r.names, report) == nil {
 			return relay
 		}
 	}

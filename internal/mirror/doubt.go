@@ -17,10 +17,10 @@ var errKnowsNoVersion = errors.New("it knows of no version")
 // resolveDoubt seeks bounds on what the mirror has offered, until it is out of doubt or ctx ends. See [floor].
 // The origin's head is one. The watermark is a lower one if the mirror is behind, and needs no origin.
 func (m *Mirror) resolveDoubt(ctx context.Context) {
-	defer func() { m.raiseWatermark(m.version()) }()
 	asked := sync.OnceFunc(func() { close(m.floor.asked) })
 	defer asked()
 	if m.floor.whyInDoubt(m.version()) == nil {
+		m.raiseWatermark(m.version())
 		return
 	}
 	held := m.version()
@@ -43,11 +43,9 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 			resolved()
 		}
 	})
-	var highest wire.Watermark
 	for retry := (backoff{longest: 10 * time.Second}); inDoubt(); retry.pause(ctx) {
-		highest = highest.Later(m.witnesses.ask(ctx))
-		if vouchesFor(highest, held) && ctx.Err() == nil { // a stop may have cut off the best answer
-			m.boundFloor(highest.Version)
+		if bound, ok := m.witnesses.vouch(ctx, held); ok {
+			m.boundFloor(bound)
 		}
 		if !inDoubt() {
 			break
@@ -56,13 +54,6 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 		asked()
 	}
 	resolved()
-}
-
-// vouchesFor reports whether a watermark is the last that a mirror sent before it stopped with that version on its disk.
-// It is one higher if the power failed during a commit. A witness with a lower one was already out of touch.
-// A higher one shows a restored disk, and then only the origin's head is believed.
-func vouchesFor(w wire.Watermark, held uint64) bool {
-	return w.IsFinal() && (w.Version == held || w.Version == held+1)
 }
 
 // learnBound asks for the newest version until someone says or ctx ends. It calls failed after each failure.
@@ -81,28 +72,67 @@ func (m *Mirror) learnBound(ctx context.Context, ask func(context.Context) (uint
 func (m *Mirror) boundFloor(bound uint64) {
 	m.floor.bound(bound)
 	m.floor.noteHeld(m.version())
+	m.raiseWatermark(m.version())
 }
 
 // raiseWatermark has the witnesses told of a version, if the mirror is sure that it has offered none higher.
 func (m *Mirror) raiseWatermark(version uint64) {
-	if m.floor.whyInDoubt(version) == nil && version >= m.floor.version.Load() {
-		m.witnesses.raise(version)
+	if m.floor.whyInDoubt(version) != nil || version < m.floor.version.Load() {
+		return
 	}
+	// A backup from before the first version offers nothing, and a single run has no readers to wait for its witnesses.
+	if m.config.TrustOwnDisk || m.config.Once || (m.startedEmpty && m.floor.told.Load() == 0) {
+		m.floor.noteTold(version)
+	}
+	m.witnesses.raise(version)
 }
 
-// latest returns the version that /latest names.
+// latest returns the version that /latest names: the newest, unless too few witnesses know of it.
 func (m *Mirror) latest() (uint64, error) {
 	version, err := m.offer()
+	if err == nil {
+		err = m.floor.whyInDoubt(version)
+	}
 	if err != nil {
 		return 0, err
 	}
-	return version, m.floor.whyInDoubt(version)
+	told := min(version, m.floor.told.Load())
+	if told < version && (told == 0 || told < m.floor.possible.Load()) {
+		return 0, errUntold(version)
+	}
+	return told, nil
+}
+
+func errUntold(version uint64) error {
+	return fail.As(fail.ErrUnavailable, "/latest and unpinned URLs don't give version %d, since too few of the servers that would notice a restored disk can be told of it", version)
+}
+
+// whyLatestLags says why /latest doesn't name the version that Slipway's clients are offered, or returns nil.
+func (m *Mirror) whyLatestLags(version uint64) error {
+	if err := m.floor.whyInDoubt(version); err != nil {
+		return err
+	}
+	if m.floor.told.Load() < version && m.witnesses.patience() <= 0 {
+		return errUntold(version)
+	}
+	return nil
+}
+
+// awaitTold gives the witnesses their time to hear of a version.
+func (m *Mirror) awaitTold(ctx context.Context, version uint64) {
+	for {
+		more := *m.floor.toldMore.Load()
+		if m.floor.told.Load() >= version || !awaitOrTimeout(ctx, more, m.witnesses.patience()) {
+			return
+		}
+	}
 }
 
 var _ serve.Restorable = node{}
 
 func (n node) StockLatest(ctx context.Context) (uint64, error) {
-	if root, _ := n.store.Newest(); root.Version == 0 {
+	root, _ := n.store.Newest()
+	if root.Version == 0 {
 		return 0, fail.As(fail.ErrUnavailable, "this mirror holds no version yet")
 	}
 	select {
@@ -112,6 +142,7 @@ func (n node) StockLatest(ctx context.Context) (uint64, error) {
 	if n.fleet != nil {
 		n.fleet.awaitFirstAdvice(ctx)
 	}
+	n.awaitTold(ctx, root.Version)
 	return n.latest()
 }
 

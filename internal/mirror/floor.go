@@ -26,18 +26,23 @@ type floor struct {
 	unknown atomic.Bool
 	// possible is that bound. Nothing says that it was offered, so the mark has it apart, until the floor is as high.
 	possible atomic.Uint64
+	// told is the highest version that /latest may name, since enough of the [witnesses] know of it.
+	told atomic.Uint64
 	// asked is closed after the first attempt to learn it.
 	asked chan struct{}
 
 	log  *slog.Logger
 	mu   sync.Mutex // held while the floor rises
 	mark string     // the file's path; empty if there can be none
+	// toldMore is closed when told rises.
+	toldMore atomic.Pointer[chan struct{}]
 }
 
 // openFloor reads the mark of the copy of that repository in that folder.
 func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	f := &floor{log: log, asked: make(chan struct{})}
 	f.unknown.Store(true)
+	f.toldMore.Store(new(make(chan struct{})))
 	dir, err := durable.MarkDir("")
 	if err == nil {
 		data, err = filepath.Abs(data)
@@ -49,10 +54,15 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	key := sha256.Sum256(fmt.Appendf(nil, "%q %q", rootKey, data))
 	f.mark = filepath.Join(dir, fmt.Sprintf("mirror-%x.mark", key[:12]))
 	text, _ := os.ReadFile(f.mark) // there is none after a reboot
-	var version, possible uint64
-	if read, _ := fmt.Sscan(string(text), &version, &possible); read == 0 {
+	var version, possible, told uint64
+	read, _ := fmt.Sscan(string(text), &version, &possible, &told)
+	if read == 0 {
 		return f
 	}
+	if read < 3 { // releases before 0.9.0 offered all that they held
+		told = version
+	}
+	f.told.Store(told)
 	f.version.Store(version)
 	f.possible.Store(possible)
 	f.unknown.Store(false)
@@ -78,18 +88,35 @@ func (f *floor) noteHeld(version uint64) {
 	f.save(version)
 }
 
+// noteTold lets /latest name a version, and reports whether that is news.
+func (f *floor) noteTold(version uint64) bool {
+	if f.told.Load() >= version {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.write(f.version.Load(), version)
+	f.told.Store(max(version, f.told.Load()))
+	close(*f.toldMore.Swap(new(make(chan struct{}))))
+	return true
+}
+
 // save raises the floor and writes the mark. The caller holds mu.
 func (f *floor) save(version uint64) {
 	version = max(version, f.version.Load())
+	f.write(version, 0)
+	f.version.Store(version)
+}
+
+func (f *floor) write(version, told uint64) {
 	if !f.unknown.Load() && f.mark != "" {
-		text := fmt.Append(nil, version, f.possible.Load())
+		text := fmt.Append(nil, version, f.possible.Load(), max(told, f.told.Load()))
 		if err := durable.WriteFile(f.mark, text, 0o600); err != nil {
 			f.warn(err)
 			_ = os.Remove(f.mark) // an old one would vouch for an old disk
 			f.mark = ""
 		}
 	}
-	f.version.Store(version)
 }
 
 // admit returns the newest version on the disk, or an error if that must not be offered as the current one.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -60,9 +61,16 @@ func (m *Mirror) follow(ctx context.Context) {
 	}
 	for {
 		if f.job == nil {
-			state, err := m.board.Wait(ctx, func(s *bulletin.State) bool { return s.Newest.Version > s.Whole })
+			state, err := m.board.Wait(ctx, func(s *bulletin.State) bool { return s.Newest.Version > s.Whole || f.keepsSuspects() })
 			if err != nil {
 				return
+			}
+			if state.Newest.Version <= state.Whole {
+				if err := f.lease.abandon(); err != nil {
+					f.health.report(cleanUp, err)
+					delay.For(ctx, time.Second)
+				}
+				continue
 			}
 			f.setTarget(f.firstTarget(ctx, state))
 		}
@@ -76,6 +84,9 @@ func (m *Mirror) follow(ctx context.Context) {
 		}
 	}
 }
+
+// keepsSuspects reports whether what an earlier target left behind may be holding up a takedown.
+func (f *follower) keepsSuspects() bool { return len(f.lease.names) > 0 && f.owesErasure() }
 
 // firstTarget chooses among the versions above the mirror's own.
 func (f *follower) firstTarget(ctx context.Context, state *bulletin.State) trust.SignedRoot {

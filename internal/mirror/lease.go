@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"crypto/rand"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -90,6 +91,9 @@ func (l *lease) renew(keep func() error) error {
 }
 
 func (l *lease) release() error { return l.releaseAllBut(0) }
+
+// abandon is release, even of what was to be kept for a while.
+func (l *lease) abandon() error { return errors.Join(l.endKeepAll(), l.release()) }
 
 func (l *lease) releaseAllBut(newest int) error {
 	for len(l.names) > newest && !l.keepingAll() {

@@ -65,6 +65,8 @@ type Mirror struct {
 	hours     atomic.Pointer[quota.Hours]
 	quotaNews chan struct{}
 	started   time.Time
+	// startedEmpty says that the store had no version when it was opened.
+	startedEmpty bool
 
 	// informed is closed once the mirror has asked what it missed while it was stopped.
 	informed chan struct{}
@@ -159,6 +161,7 @@ func (m *Mirror) load(repo config.Repo) error {
 	if m.patches, err = patch.NewFollower(m.store, m.board, m.sources.pool, m.sources.ranked, m.log); err != nil {
 		return err
 	}
+	m.patches.SlowMemory = m.config.patchMemory()
 	m.hub = feed.NewHub(m.board)
 	m.receiver = receive.New(m.store, m.board, m.hub, m.sources.pool, m.log)
 	if m.lease, err = openLease(m.store); err != nil {
@@ -176,6 +179,7 @@ func (m *Mirror) load(repo config.Repo) error {
 		}
 		m.sources.advise(m.fleet.place.Sources, m.fleet.place.Plan)
 	}
+	m.startedEmpty = m.version() == 0
 	m.floor.noteHeld(m.version())
 	if m.witnesses, err = openWitnesses(m); err != nil {
 		return err
@@ -299,12 +303,16 @@ func (n node) Status() wire.Status {
 	status.Paused = n.whyPaused()
 	status.Role = "mirror"
 	status.Name = n.name
-	status.FetchedBytes = n.sources.pool.Received()
+	status.FetchedBytes = n.sources.pool.Received() + n.sources.tagPool.Received()
 	for _, source := range n.sources.ranked() {
 		status.Sources = append(status.Sources, source.String())
 	}
 	if n.version() > 0 {
-		if _, err := n.latest(); err != nil {
+		version, err := n.offer()
+		if err == nil {
+			err = n.whyLatestLags(version)
+		}
+		if err != nil {
 			status.Problems = append(status.Problems, err.Error())
 		}
 	}

@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
@@ -96,12 +97,15 @@ func (m *Mirror) takeOriginsList(ctx context.Context, timeout time.Duration) {
 }
 
 func (m *Mirror) takeList(ctx context.Context, source *wire.Client, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	post := m.board.PostMirrors
+	limit, post := context.WithTimeout, m.board.PostMirrors
 	if m.sources.isOrigin(source.String()) {
 		post = m.board.PostOriginsMirrors
 	}
+	if slices.Contains(m.sources.origins(), source) { // there is nobody to ask instead
+		limit = wire.WhileFlowing
+	}
+	ctx, cancel := limit(ctx, timeout)
+	defer cancel()
 	note, err := source.Mirrors(ctx)
 	if err == nil {
 		err = post(note)

@@ -36,6 +36,7 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 		return Synced{}, err
 	}
 	m.boundFloor(head.Version)
+	defer m.witnesses.tellLast(context.WithoutCancel(ctx))
 	m.takeOriginsList(ctx, askTimeout)
 	if err := m.checkpoints.catchUp(ctx); err != nil {
 		return Synced{}, err
@@ -104,6 +105,7 @@ func (m *Mirror) NothingPublished(ctx context.Context) bool {
 }
 
 // Head asks the origin, or the fixed sources, for the newest version, for up to timeout.
+// An answer that is still arriving then is waited for, since it may bring a whole checkpoint.
 func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust.SignedRoot, err error) {
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()
@@ -111,7 +113,8 @@ func (m *Mirror) Head(parent context.Context, timeout time.Duration) (root trust
 	fixed := m.sources.fixed != nil
 	for retry := (backoff{longest: time.Second}); ctx.Err() == nil; retry.pause(ctx) {
 		for _, origin := range m.sources.origins() {
-			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			deadline, _ := ctx.Deadline()
+			asking, cancel := wire.WhileFlowing(parent, min(askTimeout, time.Until(deadline)))
 			offered, err := m.askHead(asking, origin, !fixed)
 			cancel()
 			if !fixed && (err == nil || errors.Is(err, fail.ErrCorrupt)) {

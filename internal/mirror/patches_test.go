@@ -307,3 +307,45 @@ func TestAMirrorLearnsThatItsLinkIsSlowFromAPatchThatCameLate(t *testing.T) {
 		}
 	})
 }
+
+// missEdits has a mirror miss some edits of an image that it holds, after what prepare makes of that. It returns its settings.
+func (a *archive) missEdits(edits int, prepare func(image []byte) []byte) (_ Config, size int) {
+	image := noise(1, 2e6)
+	a.version = a.Publish(map[string]string{"image": string(image)})
+	c := a.behind(a.Nodes[0].URL, nil)
+	a.follow(c).stop()
+	image = prepare(image)
+	for edit := range edits {
+		image = slices.Clone(image)
+		for at, bytes := 0, noise(byte(10+edit), len(image)); at < len(image); at += 20_000 {
+			copy(image[at:], bytes[at:at+500])
+		}
+		a.version = a.Publish(map[string]string{"image": string(image)})
+		time.Sleep(time.Second)
+	}
+	c.DownloadLimit = 100e3
+	return c, len(image)
+}
+
+func TestAChainWhoseBaseWasRewrittenIsSoonGivenUp(t *testing.T) {
+	simulateArchive(t, testcluster.Options{}, func(a *archive) {
+		c, size := a.missEdits(12, func([]byte) []byte {
+			other := noise(99, 2e6)
+			a.Publish(map[string]string{"image": string(other)})
+			return other
+		})
+		if got := a.follow(c).status().FetchedBytes; got > uint64(size+size/10) {
+			a.t.Errorf("a file of %d bytes took %d", size, got)
+		}
+	})
+}
+
+func TestAChainThatWouldFillTheDiskIsNotTaken(t *testing.T) {
+	simulateArchive(t, testcluster.Options{}, func(a *archive) {
+		c, size := a.missEdits(12, func(image []byte) []byte { return image })
+		c.DiskLimit = 24e6
+		if stored := a.follow(c).store.Stats().DiskBytes; stored > 4*int64(size) {
+			a.t.Errorf("two versions of %d bytes take %d", size, stored)
+		}
+	})
+}

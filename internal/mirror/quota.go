@@ -3,11 +3,14 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/serve/quota"
+	"github.com/harborline/slipway/internal/store/refs"
 )
 
 const reviewHoursEvery = time.Second
@@ -22,31 +25,64 @@ func (m *Mirror) whyPaused() string {
 		return ""
 	}
 	// Until a half-fetched version is whole, nothing may tell whether its chunks are a withdrawn file's.
-	if state := m.board.State(); state.Erased > 0 && state.Erased == state.Takedowns.Serial && !m.store.Complied() {
+	if m.owesErasure() || m.awaitsRecovered() {
 		return ""
 	}
-	return "new versions are fetched only in the hours " + hours.String()
+	return "new versions are fetched only in the hours " + hours.String() + time.Now().Format(" MST")
+}
+
+// awaitsRecovered reports whether the origin has been recovered since the mirror's version, which may have been given up.
+func (m *Mirror) awaitsRecovered() bool {
+	state := m.board.State()
+	return state.Whole > 0 && trust.Epoch(state.Newest.Version) > trust.Epoch(state.Whole)
 }
 
 // fetchBetweenPauses runs the tasks that fetch content, except during pauses, until ctx ends.
 // Each must pick up where it left off, as after a restart.
 func (m *Mirror) fetchBetweenPauses(ctx context.Context, tasks ...func(context.Context)) {
-	for m.awaitPause(ctx, false) {
-		running, pause := context.WithCancel(ctx)
+	for paused := m.whyPaused() != ""; ctx.Err() == nil; paused = !paused {
+		running, stop := context.WithCancel(ctx)
 		var working sync.WaitGroup
-		for _, task := range tasks {
-			working.Go(func() { task(running) })
+		if paused {
+			working.Go(func() { m.rest(running) })
+		} else {
+			for _, task := range tasks {
+				working.Go(func() { task(running) })
+			}
 		}
-		m.awaitPause(ctx, true)
-		pause()
+		m.awaitPause(ctx, !paused)
+		stop()
 		working.Wait()
 	}
 }
 
-// awaitPause waits for one to begin or to end, and has that reported. It returns false if ctx ends first.
-func (m *Mirror) awaitPause(ctx context.Context, paused bool) bool {
-	waited := false
-	for ; (m.whyPaused() != "") != paused && ctx.Err() == nil; waited = true {
+// rest stands in for the tasks that fetch, until ctx ends. It gives up what they have left unfinished if a repair
+// needs the room, or if that may be a withdrawn file's and can't be finished.
+func (m *Mirror) rest(ctx context.Context) {
+	releaseTags := func() error { return findLease(m.store, tagLeasePrefix).release() }
+	for {
+		state := m.board.State()
+		if m.meter.Standing().Exhausted && m.owesErasure() {
+			m.health.report(cleanUp, errors.Join(m.lease.abandon(), m.stager.lease.release(), releaseTags()))
+		}
+		select {
+		case <-state.Changed:
+		case done := <-m.stager.evicting:
+			m.stager.giveUp(ctx, m.store.Refs(refs.Stage))
+			m.stager.noteHolding()
+			close(done)
+		case <-m.repairStarved:
+			m.health.report(cleanUp, releaseTags())
+			m.yieldToRepair(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// awaitPause waits for one to begin or to end, and has that reported, unless ctx ends first.
+func (m *Mirror) awaitPause(ctx context.Context, paused bool) {
+	for (m.whyPaused() != "") != paused && ctx.Err() == nil {
 		var review <-chan time.Time
 		if *m.hours.Load() != (quota.Hours{}) {
 			review = time.After(reviewHoursEvery)
@@ -57,10 +93,9 @@ func (m *Mirror) awaitPause(ctx context.Context, paused bool) bool {
 		case <-ctx.Done():
 		}
 	}
-	if waited && m.fleet != nil && ctx.Err() == nil {
+	if m.fleet != nil && ctx.Err() == nil {
 		m.fleet.noteNews()
 	}
-	return ctx.Err() == nil
 }
 
 // reviewQuota has a change of the hours or of the month's standing acted on.
@@ -75,7 +110,7 @@ func (m *Mirror) reviewQuota() {
 }
 
 func (m *Mirror) countTraffic(ctx context.Context) {
-	m.meter.Run(ctx, func() (uint64, uint64) { return m.server.Sent(), m.sources.pool.Received() }, m.reviewQuota, m.log)
+	m.meter.Run(ctx, func() (uint64, uint64) { return m.server.Sent(), m.sources.counter.Received() }, m.reviewQuota, m.log)
 }
 
 // describeService adds to a report who provides the mirror, and how much it has given and will give.

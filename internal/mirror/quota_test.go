@@ -2,13 +2,19 @@ package mirror
 
 import (
 	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/serve/quota"
+	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/store/pack"
 )
 
 // closedHours begin an hour from now.
@@ -140,9 +146,101 @@ func TestKeepFreeStopsSyncingUntilItIsLowered(t *testing.T) {
 		if problems := fmt.Sprint(m.status().Problems); !strings.Contains(problems, "keep_free") {
 			t.Errorf("it says %s", problems)
 		}
-		c.KeepFree = 1
+		c.KeepFree = 1e6
 		m.Reload(t.Context(), c)
 		time.Sleep(time.Minute)
 		m.await(2)
+	})
+}
+
+func TestARecoveryEndsAMirrorsRest(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		m := start(t, c)
+		u.publish(files{"package": []byte("sound")})
+		sound := u.head
+		m.await(u.publish(files{"package": []byte("false")}))
+		c.SyncHours = closedHours(t)
+		m.Reload(t.Context(), c)
+		time.Sleep(5 * time.Second)
+
+		u.online = newSigner(t, "recovered")
+		check(t, u.board.PostKeyList(must(u.offline.SignKeyList(u.board.Chain().Latest().Recover(u.online.Public(), sound.Version)))))
+		u.head = sound
+		u.head.Version = trust.EpochSize
+		m.await(u.publish(files{"other": {1}}))
+		m.expect("/v/2/package", http.StatusGone, nil)
+		if time.Sleep(5 * time.Second); m.status().Paused == "" {
+			t.Error("it doesn't rest again")
+		}
+	})
+}
+
+func TestAMonthlyLimitNeverDelaysATakedown(t *testing.T) {
+	simulateIncident(t, func(in incident) {
+		old := in.Publish(map[string]string{"worse": string(noise(9, 2<<20))})
+		c := in.settings("metered")
+		c.MonthlyLimit, c.DownloadLimit = 4<<20, 1e6
+		m := in.follow(c, in.Publish(map[string]string{"worse": "mended"}))
+		in.Publish(map[string]string{"update": string(noise(8, 10<<20))})
+		eventually(in.t, "the pause", func() bool { return m.status().Paused != "" })
+		must(in.Admin.TakeDown(in.t.Context(), control.Takedown{Path: "worse", Version: old, Reason: "a backdoor"}))
+		time.Sleep(20 * time.Second)
+		in.awaitCompliance()
+	})
+}
+
+func TestWhatAFirstCopyLeftBehindNeverDelaysATakedown(t *testing.T) {
+	simulateIncident(t, func(in incident) {
+		old := in.Publish(map[string]string{"worse": string(noise(9, 2<<20))})
+		in.Publish(map[string]string{"worse": "mended", "a-image": string(noise(8, 20<<20))})
+		c := in.settings("new")
+		c.DownloadLimit = 200e3
+		m := run(in.t, must(Open(c, logTo(in.t))))
+		time.Sleep(40 * time.Second)
+		m.await(in.Publish(map[string]string{"a-image": "small"}))
+		must(in.Admin.TakeDown(in.t.Context(), control.Takedown{Path: "worse", Version: old, Reason: "a backdoor"}))
+		time.Sleep(20 * time.Second)
+		in.awaitCompliance()
+	})
+}
+
+func TestTagsCountTowardsTheMonthlyLimit(t *testing.T) {
+	simulateStaging(t, 0, func(t *testing.T, s stagingSite) {
+		s.mirror.stop()
+		s.tag("large", s.replace(10e6))
+		s.replace(10)
+		s.mirror.settings.KeepTags, s.mirror.settings.MonthlyLimit, s.mirror.settings.DownloadLimit = true, 2e6, 1e6
+		s.mirror.start(t)
+		time.Sleep(time.Minute)
+		if status := s.mirror.status(); status.Paused == "" || status.FetchedBytes < 1e6 || s.mirror.store.Stats().LiveBytes > 4e6 {
+			t.Errorf("it holds %d bytes: %+v", s.mirror.store.Stats().LiveBytes, status)
+		}
+	})
+}
+
+func TestARestingMirrorMakesRoomForARepair(t *testing.T) {
+	simulateStaging(t, 24e6, func(t *testing.T, s stagingSite) {
+		s.mirror.await(s.replace(12e6))
+		served := s.content
+		s.replace(20e6)
+		s.mirror.awaitFull()
+		s.mirror.stop()
+		check(t, os.Remove(filepath.Join(s.mirror.settings.Data, store.DirName, "packs", pack.Name(2))))
+		s.mirror.settings.DiskLimit -= 4e6 // as if the target had taken the pack's room
+		s.mirror.settings.SyncHours = closedHours(t)
+		s.mirror.start(t)
+		time.Sleep(5 * time.Minute)
+		s.mirror.expect("/v/2/file", http.StatusOK, served)
+	})
+}
+
+func TestKeepFreeStopsNoRepair(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := loseFirstVersion(t, u)
+		c.KeepFree = 1 << 60
+		m := start(t, c)
+		time.Sleep(2 * time.Minute)
+		m.expect("/v/1/a/file", http.StatusOK, noise(0, 100_000))
 	})
 }

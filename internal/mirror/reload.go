@@ -47,6 +47,7 @@ func (m *Mirror) reload(c Config) error {
 	m.server.Tune(c.tuning())
 	m.sources.transport.SetLimit(c.DownloadLimit)
 	m.sources.pool.SetLimit(c.DownloadLimit)
+	m.sources.tagPool.SetLimit(c.DownloadLimit)
 	m.store.SetDiskLimit(c.DiskLimit)
 	m.store.SetKeepFree(c.KeepFree)
 	m.meter.SetLimit(c.MonthlyLimit)

@@ -6,42 +6,57 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/units"
-	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store/retention"
-	"github.com/harborline/slipway/internal/transfer"
 )
 
-const (
-	// A scan walks a tree to count the bytes that the store lacks. Scans may take
-	// 1/scanShare of a transfer's time.
-	scanShare = 20
-	// scanEntry is ample time to scan one entry. Time beyond that was spent waiting for
-	// manifests, which the sync needs anyway, so it doesn't count.
-	scanEntry = 10 * time.Microsecond
-)
-
-// review returns errNewPlan if the transfer should start over in another way.
+// review returns errNewPlan if the transfer should start over in another way. It never waits: what it
+// needs to know is found by a scan beside it, one at a time.
 func (f *follower) review(ctx context.Context, t *syncJob) error {
 	period := t.target.Retention
 	f.saveTarget(t)
-	f.measure(ctx, t)
 	newest := f.board.State().Newest
+	position := retention.Position{Left: t.left(), NewestLeft: retention.Unmeasured, Pace: t.pace, Superseded: t.superseded, Period: period, Expired: t.expired.Load()}
+	var other *retention.Backlog
+	weighed := false
+	if scan := t.scan; scan != nil {
+		// The relays may have skipped a version that has been superseded, and then its nodes never come.
+		hopeless := scan.root.Version != t.target.Version && (scan.root.Version < newest.Version || !position.KeepTarget()) && scan.idle() > planningDelay<<min(t.abandoned, 8)
+		if !scan.isOver() && !hopeless {
+			return nil
+		}
+		if hopeless {
+			t.abandoned++
+		}
+		found := t.endScan()
+		switch {
+		case scan.root.Version == t.target.Version && found != nil:
+			// The scan soon runs ahead of the sync, so it counted as missing nearly all that arrived meanwhile.
+			t.backlog, t.total, f.expiries = found, scan.fetched+found.Bytes, scan.expiries
+			position.Left = t.left()
+		case found != nil:
+			t.compared, t.abandoned = scan.root.Version, 0
+			newest, other, position.NewestLeft = scan.root, found, found.Bytes
+		}
+		weighed = scan.root.Version != t.target.Version
+	}
+	if f.lease.keepingAll() && f.keepsSuspects() {
+		f.health.report(cleanUp, f.lease.endKeepAll())
+		t.backlog = nil // so that a scan renews the lease
+	}
+	if !weighed && f.needsMeasuring(t) {
+		// A failed scan is tried again, and the sync reports what it too runs into.
+		t.scan = f.beginScan(ctx, t, t.target, f.lease.renew)
+		return nil
+	}
 	if newest.Version <= t.target.Version {
 		return nil
 	}
-
-	position := retention.Position{Left: t.left(), NewestLeft: retention.Unmeasured, Pace: t.pace, Superseded: t.superseded, Period: period, Expired: t.expired.Load()}
-	var other *retention.Backlog
 	// The trees' sizes don't tell which needs fewer bytes: a mistake may replace bytes and add
 	// none.
-	if t.backlog != nil && (!position.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextScan))) {
-		if found, err := f.scanAndPace(ctx, t, newest); err == nil {
-			t.compared = newest.Version
-			other = found
-			position.Left = t.left()
-			position.NewestLeft = found.Bytes
-		}
+	if !weighed && t.backlog != nil && (!position.KeepTarget() || (t.compared != newest.Version && time.Now().After(t.nextScan))) {
+		t.scan = f.beginScan(ctx, t, newest, func(scan func() error) error { return scan() })
+		return nil
 	}
 	if !position.KeepTarget() {
 		f.jump(newest, other)
@@ -96,42 +111,10 @@ func (f *follower) jump(target trust.SignedRoot, backlog *retention.Backlog) {
 	}
 }
 
-// measure scans the target when there is reason to: to learn what is left, or
+// needsMeasuring reports whether there is reason to scan the target: to learn what is left, or
 // to renew the lease so that versions expired meanwhile can be freed.
-func (f *follower) measure(ctx context.Context, t *syncJob) {
-	expiries := f.expirer.expiries.Load()
+func (f *follower) needsMeasuring(t *syncJob) bool {
 	// A first copy that will soon be done has all of the tree to fetch, near enough.
 	unknown := t.backlog == nil && (f.version() > 0 || t.pace.TakesLongerThan(t.left(), min(longSync, t.target.Retention/2)))
-	if (!unknown && expiries == f.expiries) || !t.prefetched.Load() || time.Now().Before(t.nextScan) {
-		return
-	}
-	// A failed scan is tried again, and the sync reports what it too runs into.
-	_ = f.lease.renew(func() error {
-		before := t.fetched.Load()
-		found, err := f.scanAndPace(ctx, t, t.target)
-		if err == nil {
-			// The scan soon runs ahead of the sync, so it counted as missing nearly all that
-			// arrived meanwhile.
-			t.backlog = found
-			t.total = before + found.Bytes
-			f.expiries = expiries
-		}
-		return err
-	})
-}
-
-// scanAndPace scans root, and puts off the job's next scan in proportion to the time
-// taken.
-func (f *follower) scanAndPace(ctx context.Context, t *syncJob, root trust.SignedRoot) (*retention.Backlog, error) {
-	start := time.Now()
-	defer func() {
-		t.nextScan = time.Now().Add(scanShare * min(time.Since(start), time.Duration(root.Count)*scanEntry))
-	}()
-	return f.scan(ctx, root)
-}
-
-// scan finds what the store lacks of a version.
-func (m *Mirror) scan(ctx context.Context, root trust.SignedRoot) (*retention.Backlog, error) {
-	backlog := retention.NewBacklog(root.Stamp)
-	return backlog, transfer.ScanMissing(ctx, m.store, m.sources.pool, root.Root, func(blob manifest.Ref) { backlog.Add(blob.Stamp, blob.Size) })
+	return (unknown || f.expirer.expiries.Load() != f.expiries) && t.prefetched.Load() && !time.Now().Before(t.nextScan)
 }

@@ -1,6 +1,9 @@
 package mirror
 
 import (
+	"bytes"
+	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -69,6 +72,44 @@ func TestJumpsToSlightlyNearerVersionsWasteNothingAndHideNothing(t *testing.T) {
 		m.await(1 + deleted)
 		if wasted := int(m.sources.pool.Received()) - (parts-deleted)*size; wasted > size/10 {
 			t.Errorf("it fetched %d bytes too many", wasted)
+		}
+	})
+}
+
+func TestAVersionWhoseNodesNeverComeDoesNotKeepAMirrorFromJumping(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		c.DownloadLimit = 50e3
+		m := start(t, c)
+		m.await(u.publish(files{"a": {1}}))
+		mistake := u.publish(files{"image": noise(1, 8<<20)})
+		time.Sleep(10 * time.Second)
+
+		// The source announces a version, and waits for its top node for as long as it is asked to.
+		skipped := u.head.Root
+		skipped.Version, skipped.Parent, skipped.Tree = mistake+1, u.head.ID(), object.Sum([]byte("elsewhere"))
+		u.intercept.Store(new(func(_ http.ResponseWriter, r *http.Request) bool {
+			body := must(io.ReadAll(r.Body))
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			asked := bytes.Contains(body, skipped.Tree[:])
+			if asked {
+				<-r.Context().Done()
+			}
+			return asked
+		}))
+		must(u.board.PostRoot(must(u.online.SignRoot(skipped)).Note))
+		time.Sleep(5 * time.Second)
+		shown := m.status().Progress.BytesDone
+		time.Sleep(10 * time.Second)
+		if now := m.status().Progress.BytesDone; now == shown {
+			t.Errorf("its progress stays at %d bytes", now)
+		}
+
+		u.head.Version++
+		reverted := time.Now()
+		m.await(u.publish(files{"image": nil}))
+		if took := time.Since(reverted); took > 15*time.Second {
+			t.Errorf("the revert took %v", took)
 		}
 	})
 }

@@ -44,7 +44,7 @@ func (f *follower) seed(ctx context.Context, t *syncJob) error {
 	defer stop()
 	beside.Go(func() { f.renewHold(ctx, t) })
 
-	before, err := f.scan(ctx, t.target)
+	before, err := f.backlogOf(ctx, t.target, func() {})
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (f *follower) seed(ctx context.Context, t *syncJob) error {
 	} else if err := transfer.Adopt(ctx, f.store, t.target.Tree, f.config.Seed, &t.fetched); err != nil {
 		return fmt.Errorf("adopt %s: %w", f.config.Seed, err)
 	}
-	after, err := f.scan(ctx, t.target)
+	after, err := f.backlogOf(ctx, t.target, func() {})
 	if err != nil {
 		return err
 	}

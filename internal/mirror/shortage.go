@@ -72,11 +72,11 @@ func (r repairSource) Stream(ctx context.Context, b fetch.Batch, each func(objec
 }
 
 // yieldToRepair repairs the store, and gives up what has been fetched of the target if that takes the room.
-func (f *follower) yieldToRepair(ctx context.Context) {
-	if err := transfer.RepairAll(ctx, f.store, f.sources.pool, f.log); !errors.Is(err, store.ErrFull) {
+func (m *Mirror) yieldToRepair(ctx context.Context) {
+	if err := transfer.RepairAll(ctx, m.store, m.sources.pool, m.log); !errors.Is(err, store.ErrFull) {
 		return
 	}
-	f.log.Warn("giving up what has been fetched of the next version, to make room for a repair")
-	f.health.report(cleanUp, errors.Join(f.lease.endKeepAll(), f.lease.release(), f.store.Collect(ctx)))
-	_ = transfer.RepairAll(ctx, f.store, f.sources.pool, f.log) // before the target takes the room again; what is left stays listed
+	m.log.Warn("giving up what has been fetched of the next version, to make room for a repair")
+	m.health.report(cleanUp, errors.Join(m.lease.abandon(), m.store.Collect(ctx)))
+	_ = transfer.RepairAll(ctx, m.store, m.sources.pool, m.log) // before the target takes the room again; what is left stays listed
 }

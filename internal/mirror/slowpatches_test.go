@@ -165,3 +165,19 @@ func TestATakedownErasesAnXZPatch(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartedOriginMakesXZPatches(t *testing.T) {
+	simulateArchive(t, testcluster.Options{}, func(a *archive) {
+		a.publishXZ(0)
+		settings := a.behind(a.Nodes[0].URL, nil)
+		a.follow(settings).stop()
+		a.publishXZ(1)
+		time.Sleep(time.Minute)
+		a.Nodes[0].Stop()
+		a.Nodes[0].Start()
+		a.Nodes[0].AwaitVersion(a.version)
+		if got := a.followSlowly(settings).status().FetchedBytes; got > xzPatched {
+			a.t.Errorf("it took %d bytes", got)
+		}
+	})
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/serve/quota"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
@@ -28,8 +29,10 @@ const drawnRelays = 8
 // sources are the servers that a mirror fetches from: the relays in its plan, some spares, and
 // the origin's nodes.
 type sources struct {
+	counter   *quota.Counter // of all that comes from them
 	transport *fetch.MeteredTransport
 	pool      *fetch.Pool
+	tagPool   *fetch.Pool // see [tagKeeper]
 	repo      config.Repo
 	fixed     []string     // the only sources, if the operator has named any
 	self      string       // the mirror's URL, if it is a relay
@@ -62,19 +65,23 @@ type sources struct {
 }
 
 func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *sources {
-	direct := wire.NewLimitedHTTPClient(downloadLimit)
+	plain := wire.NewLimitedHTTPClient(downloadLimit)
+	counter := &quota.Counter{RoundTripper: plain.Transport}
+	direct := &http.Client{Transport: counter}
 	transport := fetch.Transport(direct.Transport, downloadLimit)
 	metered := &http.Client{Transport: transport}
 	sparing := &sparingTransport{base: transport}
 	s := &sources{
+		counter:    counter,
 		transport:  transport,
+		tagPool:    fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
 		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
 		sparing:    sparing,
 		originHTTP: &http.Client{Transport: sparing},
 		relayHTTP:  wire.Confine(metered, repo.Origins, wire.Literal(repo.Mirrors)),
 		repo:       repo,
 		seed:       maphash.MakeSeed(),
-		close:      direct.CloseIdleConnections,
+		close:      plain.CloseIdleConnections,
 		rearranged: make(chan struct{}, 1),
 
 		direct:         direct,
@@ -237,6 +244,7 @@ func (m *Mirror) reviewSources() {
 	list := m.board.State().Mirrors
 	m.followOrigins(list.Origins)
 	m.sources.draw(list.Time, m.otherRelays)
+	m.witnesses.wake()
 }
 
 // otherRelays returns the relays in the signed list. Until there is one, the mirrors in repo.toml stand in.

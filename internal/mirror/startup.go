@@ -21,23 +21,25 @@ const (
 func (m *Mirror) askWhatWasMissed(ctx context.Context) {
 	defer close(m.informed)
 	// Even with no version yet, it gives the objects of an unfinished first copy.
-	asking, cancel := context.WithTimeout(ctx, startupWait)
-	defer cancel()
-	m.takeOrders(asking)
+	m.takeOrders(ctx, startupWait)
 }
 
 // takeOrders asks the origin's nodes and the peers for their takedowns, all at once.
-// A peer's answer hurries nobody, since it may have missed them too.
-func (m *Mirror) takeOrders(ctx context.Context) {
+// A peer's answer hurries nobody, since it may have missed them too. Only the origin gets more time while its orders keep coming.
+func (m *Mirror) takeOrders(parent context.Context, patience time.Duration) {
+	ctx, stop := context.WithTimeout(parent, patience)
+	defer stop()
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
+	flowing, stopFlow := wire.WhileFlowing(parent, patience)
+	defer stopFlow()
 	var answered atomic.Bool
 	var requests sync.WaitGroup
 	for _, origin := range m.sources.origins() {
 		requests.Go(func() {
 			serial, err := serialInHead(asking, origin)
 			if err == nil {
-				err = m.board.CatchUpTakedowns(ctx, serial, origin)
+				err = m.board.CatchUpTakedowns(flowing, serial, origin)
 			}
 			if err == nil && !answered.Swap(true) {
 				time.AfterFunc(othersWait, cancel)

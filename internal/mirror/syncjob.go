@@ -53,6 +53,8 @@ type syncJob struct {
 	// total is what fetched will be at the end. It is a guess until there is a scan.
 	total      uint64
 	backlog    *retention.Backlog // from the latest scan, if any
+	scan       *scan              // under way, or over and not yet looked at
+	abandoned  int                // scans in a row
 	nextScan   time.Time
 	pace       retention.Pace
 	longestRun time.Duration // of the attempts so far
@@ -187,6 +189,7 @@ func (f *follower) renewHold(ctx context.Context, job *syncJob) {
 // monitor measures a transfer's progress and reviews its plan, until ctx ends or the plan
 // should change.
 func (f *follower) monitor(ctx context.Context, job *syncJob) error {
+	defer job.endScan()
 	begun := time.Now()
 	fetchedBefore := job.fetched.Load()
 	receivedBefore := f.sources.pool.Received()

@@ -41,7 +41,7 @@ type tagKeeper struct {
 }
 
 func (m *Mirror) newTagKeeper() *tagKeeper {
-	k := &tagKeeper{m, findLease(m.store, tagLeasePrefix), fetch.NewPool(fetch.PoolOptions{Logger: m.log, Limit: m.config.DownloadLimit}), map[uint64]object.ID{}}
+	k := &tagKeeper{m, findLease(m.store, tagLeasePrefix), m.sources.tagPool, map[uint64]object.ID{}}
 	_ = loadMeta(m.store, begunTagsKey, &k.begun) // or else their bytes may be fetched again
 	return k
 }

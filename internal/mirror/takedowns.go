@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/origin/dropped"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
@@ -41,11 +42,18 @@ func (m *Mirror) complied(state *bulletin.State) uint64 {
 	return state.Erased
 }
 
+// owesErasure reports whether the disk may hold a piece of a withdrawn file, though all that can be found has been erased.
+// Only a lease keeps such pieces.
+func (m *Mirror) owesErasure() bool {
+	state := m.board.State()
+	return state.Erased > 0 && state.Erased == state.Takedowns.Serial && !m.store.Complied()
+}
+
 // takedownsFromOrigin fetches the orders that a check-in has told of, in case the
 // mirror's sources hold them back.
 func (m *Mirror) takedownsFromOrigin(ctx context.Context, serial uint64) {
 	for _, origin := range m.sources.origins() {
-		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		asking, cancel := wire.WhileFlowing(ctx, askTimeout)
 		_ = m.board.CatchUpTakedowns(asking, serial, origin) // the next node may answer
 		cancel()
 	}
@@ -57,9 +65,7 @@ func (m *Mirror) listenWhileStalled(ctx context.Context) {
 	const patience = 2 * time.Second
 	for delay.For(ctx, patience) {
 		if since := m.announced.Load(); since != nil && time.Since(*since) >= patience {
-			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			m.takeOrders(asking)
-			cancel()
+			m.takeOrders(ctx, askTimeout)
 		}
 	}
 }

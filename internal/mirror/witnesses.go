@@ -5,14 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"math"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
-	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
@@ -24,41 +22,60 @@ const (
 	// replaceWitnessAfter is how long a peer may fail before another takes its place. Peers are otherwise kept
 	// for good, since one that is dropped remembers an old watermark, and a backup of this disk still names it.
 	replaceWitnessAfter = time.Hour
-	// remindEvery bounds how long a witness that has restarted is without the watermark.
-	remindEvery   = 30 * time.Second
-	reportTimeout = 10 * time.Second
-	// An origin node hears from the whole fleet, so it is told of burstReports switches in a row, and of one for
-	// each burstEnds that passes. Beyond that it is told that the watermark is rising, and then nothing until it rests.
-	burstReports = 8
-	burstEnds    = 5 * time.Second
+	// renameEvery spaces the new names that a witness can cause by claiming too much.
+	renameEvery = 10 * time.Minute
+	// anyVersion is what a witness knows of if it would vouch for no disk.
+	anyVersion = math.MaxUint64
 )
 
 // witnesses are the servers that remember a mirror's [wire.Watermark]: the origin's nodes, and a few peers.
-// They are told of each switch as it is committed, which never waits for them. After a reboot they
-// say whether the disk has gone back. See [floor], and journal/rebooted-mirrors.md.
+// They are told of each switch as it is committed, and /latest moves once enough of them know. After a reboot they
+// say whether the disk has gone back. See [floor], [panel], and journal/rebooted-mirrors.md.
 type witnesses struct {
 	store   *store.Store
 	board   *bulletin.Board
 	sources *sources
+	floor   *floor
 	listed  func() []string // the other relays in the signed list
 	log     *slog.Logger
-	// ids are the names under which the mirror reports: its disk's, and its key's if it has one.
-	// So a backup is still caught after either has been replaced.
-	ids []string
+	// keyName and pseudonym are of the mirror's key, if it has one.
+	keyName, pseudonym string
+	// news wakes run.
+	news chan struct{}
 
-	mu      sync.Mutex
-	saved   savedWitnesses
-	version uint64        // 0 while the mirror is in doubt, or it would vouch for itself
-	raised  chan struct{} // closed when version rises
+	saving   sync.Mutex // keeps saves in order
+	mu       sync.Mutex
+	saved    savedWitnesses
+	panel    panel
+	version  uint64        // 0 while the mirror is in doubt, or it would vouch for itself
+	raisedAt time.Time     // when version first passed what had been told
+	raised   chan struct{} // closed when version rises
+	// knows has the highest version that each witness has been told of under the present name, and failingSince
+	// when each began to fail, unless it has answered since.
+	knows        map[string]uint64
+	failingSince map[string]time.Time
+	// shared says that another mirror reports under the disk's name.
+	shared    bool
+	renamedAt time.Time
 }
 
 type savedWitnesses struct {
+	// ID is the disk's name. It is only ever used with one key, and told to one set of witnesses.
 	ID    string   `json:"id"`
+	Key   string   `json:"key,omitempty"`
+	Told  []string `json:"told,omitempty"`
+	Nodes []string `json:"nodes,omitempty"` // those of Told that are the origin's members
 	Peers []string `json:"peers,omitempty"`
+
+	Former []formerName  `json:"former,omitempty"`
+	Pledge *outagePledge `json:"pledge,omitempty"`
 }
 
 func openWitnesses(m *Mirror) (*witnesses, error) {
-	w := &witnesses{store: m.store, board: m.board, sources: m.sources, log: m.log, raised: make(chan struct{})}
+	w := &witnesses{
+		store: m.store, board: m.board, sources: m.sources, floor: m.floor, log: m.log, keyName: m.name, pseudonym: m.pseudonym,
+		news: make(chan struct{}, 1), raised: make(chan struct{}), knows: map[string]uint64{}, failingSince: map[string]time.Time{},
+	}
 	w.listed = func() (urls []string) {
 		for _, relay := range m.otherRelays() {
 			urls = append(urls, relay.URL)
@@ -69,42 +86,55 @@ func openWitnesses(m *Mirror) (*witnesses, error) {
 		return nil, err
 	}
 	if w.saved.ID == "" {
-		w.saved.ID = rand.Text()
-		w.setPeers(nil)
-	}
-	w.ids = []string{w.saved.ID}
-	if m.pseudonym != "" {
-		w.ids = append(w.ids, m.pseudonym)
+		_ = w.save(func(saved *savedWitnesses) { saved.ID = rand.Text() }) // or the next run has a name that nobody knows
 	}
 	return w, nil
 }
 
-// setPeers saves the witnesses. If that fails, the next run has others, which know nothing.
-func (w *witnesses) setPeers(urls []string) {
+// save changes what is saved. The change holds for this run even if that fails.
+func (w *witnesses) save(change func(*savedWitnesses)) error {
+	w.saving.Lock()
+	defer w.saving.Unlock()
 	w.mu.Lock()
-	w.saved.Peers = urls
+	change(&w.saved)
 	saved := w.saved
 	w.mu.Unlock()
-	if err := saveMeta(w.store, witnessesKey, saved); err != nil {
+	err := saveMeta(w.store, witnessesKey, saved)
+	if err != nil {
 		w.log.Debug("the list of witnesses wasn't saved", "cause", err)
 	}
+	return err
 }
 
-func (w *witnesses) peers() []string {
+func (w *witnesses) state() savedWitnesses {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.Clone(w.saved.Peers)
+	return w.saved
+}
+
+// ids returns the names under which the mirror reports: its disk's, and its key's if it has one.
+// So a backup is still caught after either has been replaced.
+func (w *witnesses) ids() []string {
+	if w.pseudonym == "" {
+		return []string{w.state().ID}
+	}
+	return []string{w.state().ID, w.pseudonym}
 }
 
 // raise has the witnesses told of a version. It doesn't block.
 func (w *witnesses) raise(version uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if version > w.version {
-		w.version = version
-		close(w.raised)
-		w.raised = make(chan struct{})
+	if version <= w.version {
+		return
 	}
+	if w.floor.told.Load() >= w.version {
+		w.raisedAt = time.Now()
+	}
+	w.version = version
+	close(w.raised)
+	w.raised = make(chan struct{})
+	w.release()
 }
 
 func (w *witnesses) watermark() (version uint64, raised <-chan struct{}) {
@@ -113,189 +143,188 @@ func (w *witnesses) watermark() (version uint64, raised <-chan struct{}) {
 	return w.version, w.raised
 }
 
-// all returns the witnesses by URL.
-func (w *witnesses) all() map[string]*wire.Client {
-	all := map[string]*wire.Client{}
-	if w.sources.fixed == nil {
-		for _, url := range w.peers() {
-			all[url] = wire.NewClient(url, w.sources.relayHTTP)
-		}
+// release lets /latest go as far as the witnesses have been told. The caller holds mu.
+func (w *witnesses) release() {
+	told := min(w.version, w.panel.told(w.knows))
+	if w.saved.Pledge != nil {
+		told = min(told, w.saved.Pledge.Version)
 	}
-	for _, origin := range w.sources.origins() {
-		all[origin.String()] = origin
+	if w.floor.noteTold(told) {
+		w.raisedAt = time.Now()
 	}
-	return all
 }
 
-// choosePeers fills any vacancies at random, and drops those given.
-func (w *witnesses) choosePeers(dropped []string) {
-	before := w.peers()
-	if w.sources.fixed != nil || (len(before) == peerWitnesses && len(dropped) == 0) {
-		return
+// patience returns how much longer a reader should wait for the witnesses to hear of the newest version.
+func (w *witnesses) patience() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return tellingTakes - time.Since(w.raisedAt)
+}
+
+func (w *witnesses) wake() {
+	select {
+	case w.news <- struct{}{}:
+	default:
+	}
+}
+
+// choosePeers returns the peers, without those that keep failing, and with any vacancies filled at random.
+func (w *witnesses) choosePeers() (peers []string) {
+	if w.sources.fixed != nil {
+		return nil
+	}
+	w.mu.Lock()
+	before := w.saved.Peers
+	dropped := slices.DeleteFunc(slices.Clone(before), func(url string) bool {
+		since, failing := w.failingSince[url]
+		return !failing || time.Since(since) < replaceWitnessAfter
+	})
+	w.mu.Unlock()
+	if len(before) == peerWitnesses && len(dropped) == 0 {
+		return before
 	}
 	candidates := w.listed()
 	for _, relay := range w.sources.relays() {
 		candidates = append(candidates, relay.String())
 	}
 	mathrand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	var peers []string
 	for _, url := range slices.Concat(before, candidates) {
 		if len(peers) < peerWitnesses && !slices.Contains(peers, url) && !slices.Contains(dropped, url) {
 			peers = append(peers, url)
 		}
 	}
-	if !slices.Equal(peers, before) {
-		w.setPeers(peers)
+	return peers
+}
+
+// convene settles who is told, and under what name. It reports whether either has changed.
+// A backup names the witnesses of its day, so when those change the disk takes a new name, and the old one is retracted.
+func (w *witnesses) convene() (_ panel, changed bool) {
+	peers := w.choosePeers()
+	next := w.sources.panelWith(peers)
+	w.mu.Lock()
+	old, shared := w.saved, w.shared
+	begun := w.panel.clients != nil
+	w.mu.Unlock()
+	nodes := slices.Sorted(slices.Values(next.origin[0].urls))
+	same := slices.Equal(old.Told, next.urls()) && slices.Equal(old.Nodes, nodes) && old.Key == w.keyName && !shared
+	if same && begun {
+		return next, false
 	}
+	if shared {
+		w.log.Info("another mirror reports under this disk's name, as a copy of its data folder would, so this one takes a new name")
+	}
+	if !same {
+		_ = w.save(func(saved *savedWitnesses) { // or the next run does this again
+			if saved.Told != nil || shared {
+				if !shared {
+					saved.leave(saved.ID, saved.Told, saved.Peers)
+				}
+				saved.ID = rand.Text()
+			}
+			saved.Key, saved.Told, saved.Nodes, saved.Peers = w.keyName, next.urls(), nodes, peers
+			clear(w.knows)
+		})
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.panel, w.shared = next, false
+	for url := range w.failingSince {
+		if next.clients[url] == nil {
+			delete(w.failingSince, url)
+		}
+	}
+	return next, true
 }
 
 // run keeps every witness informed until ctx ends.
 func (w *witnesses) run(ctx context.Context) {
-	var reporters sync.WaitGroup
-	defer reporters.Wait()
-	stops := map[string]context.CancelFunc{}
-	gaveUp := make(chan string)
-	var dropped []string
-	for {
-		version, raised := w.watermark()
-		if version > 0 {
-			w.choosePeers(dropped)
-			dropped = nil
-		}
-		all := w.all()
-		for url, stop := range stops {
-			if all[url] == nil {
-				stop()
-				delete(stops, url)
-			}
-		}
-		for url, witness := range all {
-			if stops[url] == nil {
-				reporting, stop := context.WithCancel(ctx)
-				stops[url] = stop
-				reporters.Go(func() { w.keepInformed(reporting, witness, gaveUp) })
-			}
-		}
-
-		if version > 0 {
-			raised = nil
-		}
+	for version, raised := w.watermark(); version == 0; version, raised = w.watermark() {
 		select {
 		case <-raised:
-		case <-w.board.State().Changed: // perhaps with a new mirror list
-		case <-time.After(remindEvery):
-		case url := <-gaveUp:
-			dropped = append(dropped, url)
 		case <-ctx.Done():
 			return
 		}
 	}
-}
-
-// keepInformed reports to one witness until ctx ends. It names the witness on gaveUp if that keeps failing.
-func (w *witnesses) keepInformed(ctx context.Context, witness *wire.Client, gaveUp chan<- string) {
-	pace := rate.NewLimiter(rate.Inf, burstReports)
-	if w.sources.isOrigin(witness.String()) {
-		pace = rate.NewLimiter(rate.Every(burstEnds), burstReports)
-	}
-	firstRetry := backoff{longest: burstEnds, last: detourAfter / 2} // a dead node costs each mirror several requests a try
-	retry := firstRetry
-	var report, delivered wire.Watermark
-	route := route{witnesses: w, witness: witness}
-	for answered := time.Now(); ctx.Err() == nil; {
-		version, raised := w.watermark()
-		if version != report.Version {
-			report = wire.Watermark{Version: version, Rising: !pace.Allow()}
-		}
-		var err error
-		if report == delivered { // a witness that misses a reminder merely knows nothing
-			err = w.tell(ctx, witness, report)
-		} else {
-			err = route.deliver(ctx, report)
-		}
-		if err == nil {
-			answered, delivered, retry = time.Now(), report, firstRetry
-		}
-		switch {
-		case time.Since(answered) > replaceWitnessAfter:
-			answered = time.Now()
-			select {
-			case gaveUp <- witness.String():
-			case <-ctx.Done():
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { w.keepPledging(ctx) })
+	stop := func() {}
+	defer func() { stop() }()
+	for ctx.Err() == nil {
+		if witnesses, changed := w.convene(); changed {
+			stop()
+			telling, cancel := context.WithCancel(ctx)
+			stop = cancel
+			for _, witness := range witnesses.clients {
+				reporter := w.reporterTo(witness)
+				tasks.Go(func() { reporter.run(telling) })
 			}
-		case errors.Is(err, fail.ErrNotFound), errors.Is(err, wire.ErrGetOnly): // an older release, or a strict proxy
-			delay.For(ctx, jitter(remindEvery))
-		case err != nil:
-			awaitOrTimeout(ctx, raised, retry.next())
-		case report.Rising:
-			report = wire.Watermark{Version: w.awaitRest(ctx)}
-		default:
-			awaitOrTimeout(ctx, raised, jitter(remindEvery))
+			tasks.Go(func() { w.keepRetracting(telling) })
+		}
+		select {
+		case <-w.news:
+		case <-time.After(remindEvery):
+		case <-ctx.Done():
 		}
 	}
-}
-
-func (w *witnesses) tell(ctx context.Context, witness *wire.Client, report wire.Watermark) error {
-	if report.Version == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	_, err := witness.ReportWatermark(ctx, w.ids, report)
-	return err
-}
-
-// awaitRest returns the watermark once it has stayed the same for burstEnds.
-func (w *witnesses) awaitRest(ctx context.Context) uint64 {
-	for {
-		version, raised := w.watermark()
-		if !awaitOrTimeout(ctx, raised, burstEnds) {
-			return version
-		}
-	}
-}
-
-// awaitOrTimeout reports whether event came within that time, and before ctx ended.
-func awaitOrTimeout(ctx context.Context, event <-chan struct{}, timeout time.Duration) bool {
-	select {
-	case <-event:
-		return true
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return false
 }
 
 // tellLast gives every witness the watermark of a mirror that has stopped.
 func (w *witnesses) tellLast(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, leavePatience)
-	defer cancel()
 	version, _ := w.watermark()
-	var reports sync.WaitGroup
-	for _, witness := range w.all() {
-		route := route{witnesses: w, witness: witness}
-		reports.Go(func() { _ = route.deliver(ctx, wire.Watermark{Version: version}) }) // most have it already
+	if version == 0 {
+		return
 	}
+	witnesses, _ := w.convene()
+	telling, cancel := context.WithTimeout(ctx, leavePatience)
+	defer cancel()
+	var reports sync.WaitGroup
+	for _, witness := range witnesses.clients {
+		reporter := w.reporterTo(witness)
+		reports.Go(func() { _ = reporter.send(telling, wire.Watermark{Version: version}) }) // most have it already
+	}
+	reports.Go(func() { w.retract(telling) })
 	reports.Wait()
+	pledging, cancel := context.WithTimeout(ctx, leavePatience)
+	defer cancel()
+	w.reviewPledge(pledging)
 }
 
-// ask returns the highest watermark that any witness remembers.
-// It gives each one time to answer, since any may have missed the last report.
-func (w *witnesses) ask(ctx context.Context) (highest wire.Watermark) {
+// vouch returns the most that a mirror with that version on its disk can have offered, if its witnesses can tell.
+func (w *witnesses) vouch(ctx context.Context, held uint64) (bound uint64, ok bool) {
+	saved := w.state()
+	witnesses := w.sources.panelWith(saved.Peers)
+	answers := report(ctx, witnesses.clients, w.ids(), wire.Watermark{})
+	if bound, ok := witnesses.bound(answers, held); ok {
+		return bound, true
+	}
+	pledge := saved.Pledge
+	return held, pledge != nil && pledge.Version == held && highestOf(answers).Version <= held && w.upholds(ctx, *pledge)
+}
+
+// report gives some witnesses one watermark, and returns the answers that come within askTimeout.
+func report(ctx context.Context, to map[string]*wire.Client, ids []string, watermark wire.Watermark) map[string]wire.Watermark {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
+	answers := map[string]wire.Watermark{}
 	var mu sync.Mutex
 	var requests sync.WaitGroup
-	for _, witness := range w.all() {
+	for url, witness := range to {
 		requests.Go(func() {
-			heard, err := witness.ReportWatermark(ctx, w.ids, wire.Watermark{})
+			heard, err := witness.ReportWatermark(ctx, ids, watermark)
 			mu.Lock()
 			defer mu.Unlock()
-			if err == nil {
-				highest = highest.Later(heard)
+			if err == nil || isNoWitness(err) {
+				answers[url] = heard
 			}
 		})
 	}
 	requests.Wait()
-	return highest
+	return answers
+}
+
+// isNoWitness reports whether an error shows a server that takes no watermarks, and so vouches for nothing:
+// an older release, or one behind a strict proxy.
+func isNoWitness(err error) bool {
+	return errors.Is(err, fail.ErrNotFound) || errors.Is(err, wire.ErrGetOnly)
 }

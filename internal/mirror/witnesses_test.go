@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/operate/admin"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
@@ -193,6 +195,9 @@ func TestInAnOutagePeersTellARebootFromARestore(t *testing.T) {
 		leaf.settings = snapshot
 		leaf.settings.DownloadLimit = 50_000
 		leaf.start(t).expect("/latest", http.StatusServiceUnavailable, nil)
+		for _, node := range f.Nodes { // which alone may have been told of a third version
+			node.Start()
+		}
 		leaf.awaitSlowly(2)
 		leaf.expect("/latest", http.StatusOK, []byte("2\n"))
 	})
@@ -203,7 +208,7 @@ func TestAnOriginThatHasRestartedIsReminded(t *testing.T) {
 		s.restartOrigin()
 		time.Sleep(2 * remindEvery)
 		for _, node := range s.Nodes {
-			if heard := must(node.Reader().ReportWatermark(t.Context(), s.mirror.witnesses.ids, wire.Watermark{})); heard != (wire.Watermark{Version: 1}) {
+			if heard := must(node.Reader().ReportWatermark(t.Context(), s.mirror.witnesses.ids(), wire.Watermark{})); heard != (wire.Watermark{Version: 1}) {
 				t.Errorf("a node remembers %+v", heard)
 			}
 		}
@@ -235,7 +240,7 @@ func TestABackupIsCaughtThoughItsDiskOrKeyHasBeenReplacedSince(t *testing.T) {
 
 // heardBy returns what the origin remembers of a mirror.
 func (r *running) heardBy(u *upstream) wire.Watermark {
-	return must(wire.NewClient(u.URL, http.DefaultClient).ReportWatermark(r.t.Context(), r.witnesses.ids, wire.Watermark{}))
+	return must(wire.NewClient(u.URL, http.DefaultClient).ReportWatermark(r.t.Context(), r.witnesses.ids(), wire.Watermark{}))
 }
 
 func TestInABurstTheOriginIsToldLittleAndNeverVouchesForTooLittle(t *testing.T) {
@@ -264,7 +269,12 @@ func TestInABurstTheOriginIsToldLittleAndNeverVouchesForTooLittle(t *testing.T) 
 
 func TestAMirrorInDoubtDoesNotVouchForItself(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
-		u.refuse(wire.PathWatermark)
+		u.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool { // as a release that takes none
+			if r.URL.Path == wire.PathWatermark {
+				http.NotFound(w, r)
+			}
+			return r.URL.Path == wire.PathWatermark
+		}))
 		snapshot := snapshotAtOne(t, u)
 		u.refuseContent()
 		for range 2 {
@@ -311,7 +321,7 @@ func TestAWitnessThatClaimsTooMuchDelaysOnlyUntilTheHead(t *testing.T) {
 		m := start(t, c)
 		m.await(u.publish(files{"file": {1}}))
 		m.stop()
-		must(wire.NewClient(u.URL, http.DefaultClient).ReportWatermark(t.Context(), m.witnesses.ids, wire.Watermark{Version: 1 << 60}))
+		must(wire.NewClient(u.URL, http.DefaultClient).ReportWatermark(t.Context(), m.witnesses.ids(), wire.Watermark{Version: 1 << 60}))
 		u.refuse(wire.PathHead)
 		m = start(t, copyOf(t, c))
 		m.expect("/latest", http.StatusServiceUnavailable, nil)
@@ -331,7 +341,7 @@ func TestAPeerThatKeepsFailingIsReplacedAsAWitness(t *testing.T) {
 		m.sources.advise([]string{other.url}, nil)
 		for _, want := range [][]string{{gone.url, other.url}, {other.url}} {
 			time.Sleep(replaceWitnessAfter * 3 / 4)
-			if got := m.witnesses.peers(); !slices.Equal(got, want) {
+			if got := m.witnesses.state().Peers; !slices.Equal(got, want) {
 				t.Errorf("its witnesses are %q, want %q", got, want)
 			}
 		}
@@ -439,5 +449,155 @@ func TestAMirrorPassesWatermarksOnlyToTheRepositorysServers(t *testing.T) {
 				t.Errorf("passing one to %s gave %v", to, err)
 			}
 		}
+	})
+}
+
+func TestLatestNeverPassesWhatEnoughWitnessesKnow(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		m := start(t, c)
+		m.await(u.publish(files{"file": {1}}))
+		m.stop()
+		backup := copyOf(t, c)
+		u.refuse(wire.PathWatermark)
+		m = start(t, c)
+		m.await(u.publish(files{"file": noise(2, 1<<20)}))
+		for range 2 { // and after a restart
+			time.Sleep(time.Minute)
+			m.expect("/v/2/file", http.StatusOK, nil)
+			m.expect("/latest", http.StatusOK, []byte("1\n"))
+			if problems := m.status().Problems; len(problems) != 1 || m.whyWithheld() == nil {
+				t.Errorf("it says %q", problems)
+			}
+			m.stop()
+			m = start(t, c)
+		}
+		u.intercept.Store(nil)
+		time.Sleep(time.Minute)
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+		m.stop()
+		u.refuseContent()
+		start(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
+func TestAWitnessThatWasCutOffAtTheBackupDoesNotVouchAlone(t *testing.T) {
+	for _, cutOff := range []string{"origin", "peer"} {
+		t.Run(cutOff, func(t *testing.T) {
+			simulate(t, func(t *testing.T, u *upstream) {
+				peer := start(t, u.config())
+				var cut atomic.Bool
+				front := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if r.URL.Path == wire.PathWatermark && (cut.Load() || r.URL.Query().Has("to")) {
+						w.WriteHeader(http.StatusBadGateway)
+						return
+					}
+					proxyTo(peer.url).ServeHTTP(w, r)
+				}))
+				c := u.config()
+				m := start(t, c, front.URL)
+				m.await(u.publish(files{"file": {1}}))
+				time.Sleep(time.Second)
+				m.stop()
+				backup := copyOf(t, c)
+
+				if cut.Store(cutOff == "peer"); cutOff == "origin" {
+					u.refuse(wire.PathWatermark)
+				}
+				m = start(t, c, front.URL)
+				m.await(u.publish(files{"file": noise(2, 1<<20)}))
+				m.expect("/latest", http.StatusOK, []byte("2\n"))
+				m.stop()
+
+				// Now the one that was cut off answers, and the other doesn't.
+				if cut.Store(false); cutOff == "origin" {
+					peer.stop()
+					u.refuseContent()
+				} else {
+					u.refuse()
+				}
+				backup.DownloadLimit = 1000
+				m = start(t, backup)
+				time.Sleep(time.Minute)
+				m.expect("/latest", http.StatusServiceUnavailable, nil)
+			})
+		})
+	}
+}
+
+func TestAPledgeFromAnOutageEndsBeforeLatestMoves(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		peer := start(t, u.config())
+		c := u.config()
+		m := start(t, c, peer.url)
+		m.await(u.publish(files{"file": {1}}))
+		u.refuse()
+		time.Sleep(2 * remindEvery)
+		backup := copyOf(t, c) // as a power cut leaves it
+		rebooted := start(t, copyOf(t, backup))
+		rebooted.expect("/latest", http.StatusOK, []byte("1\n"))
+		rebooted.stop()
+
+		u.intercept.Store(nil)
+		m.await(u.publish(files{"file": noise(2, 1<<20)}))
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+		m.stop()
+		u.refuse()
+		backup.DownloadLimit = 1000
+		start(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
+func TestAFormerSourceVouchesForNoBackup(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		first, second := start(t, u.config()), start(t, u.config())
+		c := u.config()
+		c.Source = []URL{URL(first.url)}
+		m := run(t, must(Open(c, logTo(t))))
+		m.await(u.publish(files{"file": {1}}))
+		m.stop()
+		backup := copyOf(t, c)
+		c.Source = []URL{URL(second.url)}
+		m = run(t, must(Open(c, logTo(t))))
+		m.await(u.publish(files{"file": noise(2, 1<<20)}))
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+		m.stop()
+		backup.DownloadLimit = 1000
+		run(t, must(Open(backup, logTo(t)))).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
+func TestACopyOfAMirrorsFolderGetsItsOwnName(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		quick := start(t, c)
+		quick.await(u.publish(files{"file": {1}}))
+		quick.stop()
+		copied := copyOf(t, c)
+		copied.DownloadLimit = 1000
+		quick = start(t, c)
+		slow := start(t, copied)
+		slow.expect("/latest", http.StatusOK, []byte("1\n"))
+		for seed := range byte(2) {
+			quick.await(u.publish(files{"file": noise(seed, 1<<20)}))
+		}
+		time.Sleep(2 * remindEvery)
+		slow.stop()
+		start(t, copyOf(t, copied)).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestLatestFollowsAnOriginThatHasShrunkToOneNode(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		repo := must(config.LoadRepo(c.Repo))
+		repo.Origins = append(repo.Origins, testcluster.Network.NewAddress(), testcluster.Network.NewAddress())
+		check(t, repo.Save(c.Repo))
+		m := start(t, c)
+		m.await(u.publish(files{"file": {1}}))
+		list := trust.MirrorList{Repository: "test", Time: time.Now(), Origins: []string{u.URL}}
+		check(t, u.board.PostMirrors(must(u.online.SignMirrors(list))))
+		m.await(u.publish(files{"file": {2}}))
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
 	})
 }

@@ -117,6 +117,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 	}
 	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Forecasts: r.patches.Forecasts(),
 		Log: log, Signer: func() trust.Signer { return view(r, (*state.State).Signer) }}
+	r.patches.Signer = r.bundles.Signer
 	r.loadLostKeys()
 	r.loadPeerOrders()
 	return r, nil

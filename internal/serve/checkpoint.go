@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 var errNoCheckpoint = refusal{http.StatusNotFound, "this server has no such checkpoint"}
@@ -20,16 +21,16 @@ func (n *noteHandler) displacedNote(w *reply, _ *http.Request, _ string) error {
 	return sendCheckpointNote(w, n.board.State().Displaced.Last())
 }
 
-func (n *noteHandler) checkpointAfter(w *reply, _ *http.Request, number string) error {
+func (n *noteHandler) checkpointAfter(w *reply, r *http.Request, number string) error {
 	after, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
 		return refusal{http.StatusBadRequest, "give a checkpoint's number, or 0 for all of it"}
 	}
-	return n.sendCheckpoint(w, n.board.State().Checkpoint, after)
+	return n.sendCheckpoint(w, n.board.State().Checkpoint, after, wire.ParseCut(r.URL.Query()))
 }
 
 func (n *noteHandler) displaced(w *reply, _ *http.Request, _ string) error {
-	return n.sendCheckpoint(w, n.board.State().Displaced.Last(), 0)
+	return n.sendCheckpoint(w, n.board.State().Displaced.Last(), 0, checkpoint.Cut{})
 }
 
 func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {
@@ -40,8 +41,8 @@ func sendCheckpointNote(w *reply, c *checkpoint.Checkpoint) error {
 }
 
 // sendCheckpoint streams, so that a slow reader holds no copy. Anyone may ask for
-// the whole megabyte, so it counts as reading and doesn't go ahead of relaying.
-func (n *noteHandler) sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after uint64) error {
+// all of its megabytes, so it counts as reading and doesn't go ahead of relaying.
+func (n *noteHandler) sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after uint64, cut checkpoint.Cut) error {
 	if err := n.gate.silenced(); err != nil {
 		return unavailable{err}
 	}
@@ -49,5 +50,5 @@ func (n *noteHandler) sendCheckpoint(w *reply, c *checkpoint.Checkpoint, after u
 		return errNoCheckpoint
 	}
 	w.Header()["Content-Type"] = octetStream
-	return c.Write(w, after)
+	return c.WriteFrom(w, after, cut)
 }

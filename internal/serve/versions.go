@@ -117,10 +117,16 @@ type Restorable interface {
 
 // acquireForStockClient is acquireLatest for a reader that doesn't remember what it has seen.
 func (v *versionGate) acquireForStockClient(ctx context.Context) (root trust.SignedRoot, release func(), err error) {
+	current := func() (uint64, error) { return v.node.Latest(ctx, false) }
 	if node, ok := v.node.(Restorable); ok {
-		return v.acquireCurrent(func() (uint64, error) { return node.StockLatest(ctx) })
+		current = func() (uint64, error) { return node.StockLatest(ctx) }
 	}
-	return v.acquireLatest(ctx, false)
+	root, release, err = v.acquireCurrent(current)
+	if err == nil && v.givenUp(root.Version) { // other readers check that for themselves
+		release()
+		return trust.SignedRoot{}, nil, unavailable{fmt.Errorf("the origin has been recovered without version %d, and this server has yet to get a later one", root.Version)}
+	}
+	return root, release, err
 }
 
 // acquireLatest is acquire for the newest version on offer.

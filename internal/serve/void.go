@@ -19,14 +19,15 @@ type verdictKey struct {
 	keySeq uint64
 }
 
-// givenUp reports whether a recovery that this server has followed went on without a version.
+// givenUp reports whether a recovery that this server has heard of went on without a version.
 // It may be a thief's, and no takedown can name it.
 func (v *versionGate) givenUp(version uint64) bool {
-	state := v.board.State()
-	if trust.Epoch(version) >= trust.Epoch(state.Whole) {
+	chain := v.board.Chain()
+	if chain.Seq() == 1 {
 		return false
 	}
-	return !slices.ContainsFunc(state.Chain.Latest().Keys, func(k trust.OnlineKey) bool { return k.First <= version && version <= k.Last })
+	list := chain.Latest()
+	return trust.Epoch(version) < list.Epoch() && !slices.ContainsFunc(list.Keys, func(k trust.OnlineKey) bool { return k.First <= version && version <= k.Last })
 }
 
 // cutOff reports whether a root's key was retired below it, and its number passed to another key.

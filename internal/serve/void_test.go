@@ -19,6 +19,9 @@ func TestAVersionThatARecoveryGaveUpIsNotServed(t *testing.T) {
 
 	s.signer = newSigner()
 	check(s.board.PostKeyList(must(s.root.SignKeyList(s.board.Chain().Latest().Recover(s.signer.Public(), good.Version)))))
+	for path, status := range map[string]int{"/v/2/bad.deb": 410, "/debian/bad.deb": 503, "/latest": 503, "/v/1/a": 200} {
+		s.want(s.fresh(path), status) // though it has nothing newer yet
+	}
 	s.head = good
 	s.head.Version = trust.EpochSize
 	s.publish(files{"b": "new"})

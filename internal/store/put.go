@@ -30,6 +30,13 @@ func (s *Store) Put(o object.Object) error {
 	return cmp.Or(w.add(o), w.Flush())
 }
 
+// Mend is Put for an object that [Store.Damaged] lists. It may use the room that [Options.KeepFree] leaves to others,
+// since it takes only what its lost copy had.
+func (s *Store) Mend(o object.Object) error {
+	w := Writer{store: s, mends: true}
+	return cmp.Or(w.add(o), w.Flush())
+}
+
 // Writer puts a stream of objects with one write for many small ones. An object
 // counts as put only once Flush has succeeded, though it is readable within
 // moments. After a failure every call fails. It is safe for concurrent use.
@@ -37,6 +44,7 @@ func (s *Store) Put(o object.Object) error {
 // In a bulk load a stream's content stays together on the disk, so files should come whole and in order.
 type Writer struct {
 	store *Store
+	mends bool // see [Store.Mend]
 
 	mu sync.Mutex
 	// A batch is nil while it has nothing to write. Only a bulk load has its nodes apart.
@@ -157,13 +165,13 @@ func (w *Writer) write() {
 
 func (w *Writer) writeTo(l *lane, objects *batch) {
 	if objects != nil {
-		w.err = cmp.Or(w.err, w.store.writeBatch(l, objects))
+		w.err = cmp.Or(w.err, w.store.writeBatch(l, objects, w.mends))
 		objects.recycle()
 	}
 }
 
 // writeBatch writes a batch of objects that were absent or damaged.
-func (s *Store) writeBatch(l *lane, objects *batch) error {
+func (s *Store) writeBatch(l *lane, objects *batch, mends bool) error {
 	if err := s.beginChange(); err != nil {
 		return err
 	}
@@ -172,7 +180,7 @@ func (s *Store) writeBatch(l *lane, objects *batch) error {
 	if slices.ContainsFunc(objects.objects, func(o batchEntry) bool { return !o.Exists() }) {
 		size := int64(len(objects.Bytes))
 		defer s.unwritten.Add(-size)
-		if err := s.admit(s.unwritten.Add(size)); err != nil {
+		if err := s.admit(s.unwritten.Add(size), mends); err != nil {
 			return err
 		}
 	}
@@ -206,13 +214,13 @@ func (s *Store) WhyFull() error {
 }
 
 // admit decides whether that many bytes of new objects may be written.
-func (s *Store) admit(size int64) error {
+func (s *Store) admit(size int64, mends bool) error {
 	err := s.checkpointIfDue()
 	used := s.diskBytes() + s.unfinishedRuns() + s.catalog.Footprint() + max(s.reserve.Size(), s.reserveStep())
 	if limit := units.Bytes(s.diskLimit.Load()); err == nil && limit > 0 && used+size > int64(limit) {
 		err = fail.As(ErrFull, "the store has reached its disk limit of %v", limit)
 	}
-	if err == nil {
+	if err == nil && !mends {
 		err = s.checkKeepsFree(size)
 	}
 	if err == nil {

@@ -181,7 +181,7 @@ func repair(ctx context.Context, s *store.Store, p Source, ids []object.ID, log 
 		items[i] = fetch.Item{ID: id, Size: s.DamagedSize(id)}
 	}
 	err = p.Stream(ctx, fetch.Batch{Items: items, Urgent: true}, func(o object.Object) error {
-		if err := s.Put(o); err != nil {
+		if err := s.Mend(o); err != nil {
 			return err
 		}
 		repaired++

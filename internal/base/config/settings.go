@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -24,6 +25,9 @@ func open(path string) (io.ReadCloser, error) {
 	text := os.Getenv(name)
 	if text == "" {
 		return nil, fmt.Errorf("%s stands for the text of $%s, which is not set", path, name)
+	}
+	if strings.HasSuffix(text, "\r") { // $(cat FILE) has dropped the rest of a CRLF
+		text += "\n"
 	}
 	return io.NopCloser(strings.NewReader(text)), nil
 }
@@ -50,4 +54,14 @@ func CheckLocal(path string) error {
 		return fail.As(fail.ErrUsage, "%s... is a URL, and this takes a path on this machine", scheme)
 	}
 	return nil
+}
+
+// StartFrom makes the relative paths in a config file start from its own folder, so that it means the same
+// under cron, systemd and a shell.
+func StartFrom(file string, paths ...*string) {
+	for _, path := range paths {
+		if *path != "" && !filepath.IsAbs(*path) && !strings.HasPrefix(*path, environmentPrefix) {
+			*path = filepath.Join(filepath.Dir(file), *path)
+		}
+	}
 }

@@ -13,7 +13,6 @@
 package checkpoint
 
 import (
-	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -94,15 +93,7 @@ func (c *Checkpoint) EncodeWithin(after uint64, limit int) (data []byte, fits bo
 
 // Write is Encode to a stream, in little memory.
 func (c *Checkpoint) Write(to io.Writer, after uint64) error {
-	w := bufio.NewWriterSize(to, 16<<10)
-	_, _ = w.Write(appendBytes(nil, c.Signed().Note)) // w keeps its first error
-	for r := range c.table().changedAfter(after) {
-		_, _ = w.Write(r.appendHeader(w.AvailableBuffer()))
-		if _, err := w.WriteString(r.value); err != nil {
-			return err
-		}
-	}
-	return w.Flush()
+	return c.WriteFrom(to, after, Cut{})
 }
 
 // Shared returns the number to give Encode for a reader who holds the checkpoint at held.
@@ -116,45 +107,44 @@ func (c *Checkpoint) Shared(held Position) uint64 {
 // Open verifies what [Checkpoint.Encode] returned. base is the checkpoint that the changes
 // follow, or nil if data is whole. As with [trust.Chain.OpenCheckpoint], the key may have retired.
 func Open(chain *trust.Chain, base *Checkpoint, data []byte) (*Checkpoint, error) {
+	return Partial{}.Open(chain, base, data)
+}
+
+// openChanges verifies the note at the start of data, and reads the records after it.
+func openChanges(chain *trust.Chain, data []byte) (signed trust.SignedCheckpoint, changes []record, err error) {
 	if len(data) > MaxSize {
-		return nil, fail.As(fail.ErrCorrupt, "the checkpoint has %d bytes; the limit is %d", len(data), MaxSize)
+		return signed, nil, fail.As(fail.ErrCorrupt, "the checkpoint has %d bytes; the limit is %d", len(data), MaxSize)
 	}
 	in := reader{data: data}
 	note := in.bytes()
 	if in.err != nil {
-		return nil, fmt.Errorf("checkpoint: %w", in.err)
+		return signed, nil, fmt.Errorf("checkpoint: %w", in.err)
 	}
-	signed, err := chain.OpenCheckpoint(note)
-	if err != nil {
-		return nil, err
+	if signed, err = chain.OpenCheckpoint(note); err != nil {
+		return signed, nil, err
 	}
 	if uint64(len(in.data)) > signed.Size {
-		return nil, ErrMismatch
+		return signed, nil, ErrMismatch
 	}
-	changes, err := readRecords(&in, signed.Seq)
-	if err != nil {
-		return nil, fmt.Errorf("checkpoint %d: %w", signed.Seq, err)
+	if changes, err = readRecords(&in, signed.Seq); err != nil {
+		return signed, nil, fmt.Errorf("checkpoint %d: %w", signed.Seq, err)
 	}
-	records := base.table().with(changes)
-	if records.digest() != signed.Records || records.bytes() != signed.Size {
-		return nil, ErrMismatch
-	}
-	return base.followedBy(signed, records, changes)
+	return signed, changes, nil
 }
 
-// readRecords reads to the end. The records must be in the table's order, and from checkpoints 1 to last.
+// readRecords reads to the end, or up to an error. The records must be in the table's order, and from checkpoints 1 to last.
 func readRecords(in *reader, last uint64) ([]record, error) {
 	var records []record
 	for len(in.data) > 0 {
 		r := newRecord(string(in.bytes()), in.number(), string(in.bytes()))
 		if in.err != nil {
-			return nil, in.err
+			return records, in.err
 		}
 		if r.key == "" || r.seq == 0 || r.seq > last {
-			return nil, errMalformed
+			return records, errMalformed
 		}
 		if len(records) > 0 && compareRecords(records[len(records)-1], r) >= 0 {
-			return nil, errMalformed
+			return records, errMalformed
 		}
 		records = append(records, r)
 	}

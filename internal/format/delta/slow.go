@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/harborline/slipway/internal/format/delta/xz"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -29,8 +30,10 @@ const (
 	maxSlowEntry = 16 << 20
 	// maxSlowChunks is more than a file of maxSlowFile has.
 	maxSlowChunks = 1 << 17
-	// slowMemory is shared by the files that are being rebuilt.
-	slowMemory = 320 << 20
+	// slowMakerMemory is shared by the files that are being described. It has room for one of xz -9.
+	slowMakerMemory = 256 << 20
+	// UsualSlowMemory is what a file of xz -6 takes to rebuild.
+	UsualSlowMemory = 32 << 20
 	// slowPerByte is the time to make or apply an entry, for each byte of an index in xz.
 	slowPerByte = 300 * time.Nanosecond
 )
@@ -57,10 +60,11 @@ func unlessUnfit(err error) error {
 	return err
 }
 
-// MakeSlow is [Make] for xz files. Each worker takes about 100 MB, or 400 for xz -9.
+// MakeSlow is [Make] for xz files.
 func MakeSlow(ctx context.Context, objects object.Getter, pairs []Pair, workers int, patch io.Writer) (total Stats, _ error) {
+	memory := semaphore.NewWeighted(slowMakerMemory)
 	for batch := range slices.Chunk(pairs, workers) {
-		entries, err := inParallel(ctx, workers, batch, func(ctx context.Context, p Pair) (made, error) { return makeSlowEntry(ctx, objects, p) })
+		entries, err := inParallel(ctx, workers, batch, func(ctx context.Context, p Pair) (made, error) { return makeSlowEntry(ctx, objects, p, memory) })
 		if err == nil {
 			err = total.write(patch, slices.DeleteFunc(entries, func(m made) bool { return m.encoded == nil }))
 		}
@@ -85,9 +89,24 @@ type slowOutput struct {
 }
 
 // makeSlowEntry makes none if that wouldn't save half.
-func makeSlowEntry(ctx context.Context, objects object.Getter, p Pair) (made, error) {
+func makeSlowEntry(ctx context.Context, objects object.Getter, p Pair, memory *semaphore.Weighted) (made, error) {
 	added := p.Added()
 	limits := xz.Limits{Text: maxSlowText, Coded: int(min(added/2, maxSlowEntry))}
+	for _, file := range [][]manifest.Chunk{p.Old, p.New} {
+		dictionary, err := xz.DictionaryOf(readChunks(ctx, objects, file))
+		if err != nil {
+			return made{}, unlessUnfit(err)
+		}
+		limits.Dictionary = max(limits.Dictionary, dictionary)
+	}
+	weight := int64(limits.Memory())
+	if weight > slowMakerMemory {
+		return made{}, nil
+	}
+	if err := memory.Acquire(ctx, weight); err != nil {
+		return made{}, err
+	}
+	defer memory.Release(weight)
 	recipe, err := xz.Describe(readChunks(ctx, objects, p.Old), readChunks(ctx, objects, p.New), limits)
 	if err != nil {
 		return made{}, unlessUnfit(err)
@@ -101,7 +120,7 @@ func makeSlowEntry(ctx context.Context, objects object.Getter, p Pair) (made, er
 	}
 	encoded := e.encode()
 	if _, pastALimit := decodeSlowEntry(encoded); pastALimit != nil || len(encoded) > maxSlowEntry {
-		return made{}, nil //nolint:nilerr // the file is fetched whole
+		return made{}, nil // the file is fetched whole
 	}
 	return made{encoded: encoded, Stats: Stats{Replaces: added, Work: e.work()}}, nil
 }
@@ -142,11 +161,12 @@ func decodeSlowEntry(b []byte) (*slowEntry, error) {
 	return e, nil
 }
 
-// ApplySlow is [Apply] for what [MakeSlow] wrote.
-func ApplySlow(ctx context.Context, patch io.Reader, o ApplyOptions) error {
+// ApplySlow is [Apply] for what [MakeSlow] wrote. The files that are being rebuilt
+// share so many bytes of memory, and one that needs more is left out.
+func ApplySlow(ctx context.Context, patch io.Reader, o ApplyOptions, within int64) error {
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(o.Workers)
-	memory := semaphore.NewWeighted(slowMemory)
+	memory := semaphore.NewWeighted(within)
 	in := bufio.NewReader(patch)
 	for work := uint64(0); running.Err() == nil; {
 		encoded, err := readSized(in, maxSlowEntry)
@@ -162,6 +182,9 @@ func ApplySlow(ctx context.Context, patch io.Reader, o ApplyOptions) error {
 		}
 		if work += e.work(); work > o.MaxWork {
 			return cmp.Or(group.Wait(), errTooMuchWork)
+		}
+		if int64(e.recipe.Memory()) > within {
+			continue
 		}
 		if err := memory.Acquire(running, int64(e.recipe.Memory())); err != nil {
 			return cmp.Or(group.Wait(), err)

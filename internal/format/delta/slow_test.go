@@ -33,7 +33,7 @@ func (c change) applySlow(patch []byte) (objects, error) {
 		rebuilt[o.ID] = o.Clone()
 		return nil
 	}
-	return rebuilt, ApplySlow(context.Background(), bytes.NewReader(patch), ApplyOptions{Bases: c.before, Put: put, MaxWork: c.Work, Workers: 1})
+	return rebuilt, ApplySlow(context.Background(), bytes.NewReader(patch), ApplyOptions{Bases: c.before, Put: put, MaxWork: c.Work, Workers: 1}, UsualSlowMemory)
 }
 
 func TestASlowPatchRebuildsAnXZFile(t *testing.T) {

@@ -96,13 +96,13 @@ func (c *Client) do(parent context.Context, req request, read func(io.Reader) er
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	body := &watchedBody{patience: req.silence + c.stall}
+	body := &watchedBody{patience: req.silence + c.stall, flow: flowOf(parent)}
 	body.timer = time.AfterFunc(body.patience, func() { cancel(errStalled) })
 	defer body.timer.Stop()
 
 	broken := func(kind, err error) error {
 		if parent.Err() != nil {
-			return parent.Err()
+			return endOf(parent)
 		}
 		if cause := context.Cause(ctx); cause != nil {
 			kind = ErrInterrupted
@@ -215,13 +215,18 @@ type watchedBody struct {
 	r        io.Reader
 	timer    *time.Timer
 	patience time.Duration
+	flow     *flow // or nil
 	err      error // the connection's failure, if any
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	b.timer.Reset(b.patience)
+	if b.flow != nil {
+		p = p[:min(len(p), flowPiece)]
+	}
 	n, err := b.r.Read(p)
 	b.timer.Stop()
+	b.flow.arrived(n)
 	if err != nil && !errors.Is(err, io.EOF) {
 		b.err = err
 	}

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -99,15 +100,17 @@ type Cache struct {
 	fetcher  *fetcher
 	board    *bulletin.Board
 	meter    *quota.Meter
+	counter  *quota.Counter
 	fleet    *membership // nil without a key
 	ahead    *prefetcher // nil unless it is to be listed
 	stop     context.CancelFunc
-	// hearing is held while a checkpoint is fetched for [Cache.Hear].
-	hearing sync.Mutex
+	// lastResorts are the origin's nodes, or the sources that stand in for them.
+	lastResorts                      []*wire.Client
+	fetchingCheckpoint, fetchingList download
 
-	takedownSerial              atomic.Uint64
-	source                      atomic.Pointer[string]
-	followProblem, eraseProblem atomic.Pointer[string]
+	takedownSerial                                 atomic.Uint64
+	source                                         atomic.Pointer[string]
+	followProblem, eraseProblem, checkpointProblem atomic.Pointer[string]
 }
 
 // Open takes the data folder, which must be empty or this repository's cache.
@@ -122,7 +125,7 @@ func Open(config Config) (_ *Cache, err error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	c := &Cache{config: config}
-	if err := quota.CheckLimit(config.MonthlyLimit); err != nil {
+	if err := quota.CheckLimits(config.MonthlyLimit, config.KeepFree); err != nil {
 		return nil, err
 	}
 	if c.fleet, err = join(config); err != nil {
@@ -209,7 +212,8 @@ func (c *Cache) load() (err error) {
 		return err
 	}
 	client := *cmp.Or(c.config.HTTPClient, wire.NewHTTPClient())
-	client.Transport = upToDate{client.Transport, &c.takedownSerial}
+	c.counter = &quota.Counter{RoundTripper: cmp.Or(client.Transport, http.DefaultTransport)}
+	client.Transport = upToDate{c.counter, &c.takedownSerial}
 	c.reader, err = session.Open(session.Options{
 		Repo: c.config.Repo, StateDir: cmp.Or(c.config.StateDir, filepath.Join(dir, stateDir)), Mirrors: c.config.Sources,
 		HTTPClient: &client, Timeout: c.config.Timeout, ShareMemory: true,
@@ -219,6 +223,14 @@ func (c *Cache) load() (err error) {
 	}
 	var ctx context.Context
 	ctx, c.stop = context.WithCancel(context.Background())
+	c.fetchingCheckpoint.ctx, c.fetchingList.ctx = ctx, ctx
+	resorts := c.config.Sources
+	if len(resorts) == 0 {
+		resorts = c.config.Repo.OriginURLs()
+	}
+	for _, i := range rand.Perm(len(resorts)) {
+		c.lastResorts = append(c.lastResorts, wire.NewClient(resorts[i], &client))
+	}
 	c.versions = newVersions(ctx, c.reader, c.obey)
 	c.fetcher = &fetcher{objects: c.objects, versions: c.versions, ctx: ctx, flights: map[object.ID]*flight{}}
 	c.fetcher.decoded = manifest.NewCache(c.fetcher, nodeMemory)
@@ -298,7 +310,7 @@ func (c *Cache) Run(ctx context.Context, listener net.Listener, server *serve.Se
 	counting, stopCounting := context.WithCancel(context.WithoutCancel(ctx)) // after the last response
 	defer stopCounting()
 	beside.Go(func() {
-		c.meter.Run(counting, func() (uint64, uint64) { return server.Sent(), c.fetched() }, func() {}, c.config.Logger)
+		c.meter.Run(counting, func() (uint64, uint64) { return server.Sent(), c.counter.Received() }, func() {}, c.config.Logger)
 	})
 	if c.fleet != nil {
 		beside.Go(func() { c.checkIns(ctx, server) })
@@ -323,6 +335,8 @@ func (c *Cache) Close() (err error) {
 	}
 	if c.stop != nil {
 		c.stop()
+		c.fetchingCheckpoint.running.Wait()
+		c.fetchingList.running.Wait()
 		c.fetcher.wait()
 		c.versions.close()
 		err = c.reader.Close()
@@ -382,7 +396,7 @@ func (c *Cache) fetched() uint64 {
 }
 
 func (c *Cache) problems() (problems []string) {
-	for _, problem := range []*string{c.followProblem.Load(), c.eraseProblem.Load()} {
+	for _, problem := range []*string{c.followProblem.Load(), c.eraseProblem.Load(), c.checkpointProblem.Load()} {
 		if problem != nil {
 			problems = append(problems, *problem)
 		}

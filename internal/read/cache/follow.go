@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/takedown"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -130,12 +132,7 @@ func (c *Cache) Hear(ctx context.Context, source *wire.Client, a wire.Announceme
 	if !bytes.Equal(a.Heartbeat, state.HeartbeatNote) {
 		_ = c.board.PostHeartbeat(a.Heartbeat)
 	}
-	if a.Checkpoint.After(state.Checkpoint.Position()) && c.hearing.TryLock() {
-		defer c.hearing.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
-		defer cancel()
-		_ = c.board.FetchCheckpoint(ctx, source) // the cache's own next round has more patience
-	}
+	c.wantCheckpoint(ctx, source, a.Checkpoint, time.Second)
 }
 
 // adopt shows the reader's key lists, and its orders if they have a newer serial.
@@ -151,22 +148,41 @@ func (c *Cache) adopt(ctx context.Context, serial uint64) {
 
 // copyDocuments takes a source's heartbeat, checkpoint and mirror list. One that fails waits for the next round.
 func (c *Cache) copyDocuments(ctx context.Context, source *wire.Client) {
-	ctx, cancel := context.WithTimeout(ctx, askEvery)
+	asking, cancel := context.WithTimeout(ctx, askEvery)
 	defer cancel()
-	head, err := source.Head(ctx, false)
+	head, err := source.Head(asking, false)
 	if err != nil {
 		return
 	}
 	_ = c.board.PostHeartbeat(head.Heartbeat)
-	state := c.board.State()
-	if head.Checkpoint.After(state.Checkpoint.Position()) {
-		_ = c.board.FetchCheckpoint(ctx, source)
+	c.wantCheckpoint(asking, source, head.Checkpoint, askEvery)
+	if head.MirrorsAt.After(c.board.State().MirrorsAt()) {
+		c.fetchingList.start(asking, askEvery, func(ctx context.Context) error {
+			ctx, cancel := wire.WhileFlowing(ctx, askEvery)
+			defer cancel()
+			note, err := source.Mirrors(ctx)
+			if err != nil {
+				return err
+			}
+			return c.board.PostMirrors(note)
+		})
 	}
-	if head.MirrorsAt.After(state.MirrorsAt()) {
-		if note, err := source.Mirrors(ctx); err == nil {
-			_ = c.board.PostMirrors(note)
+}
+
+// wantCheckpoint has a source's checkpoint fetched, if it is news, and waits a little for it.
+func (c *Cache) wantCheckpoint(ctx context.Context, source *wire.Client, at checkpoint.Position, wait time.Duration) {
+	lacks := func() bool { return at.After(c.board.State().Checkpoint.Position()) }
+	if !lacks() {
+		c.checkpointProblem.Store(nil)
+		return
+	}
+	c.fetchingCheckpoint.start(ctx, wait, func(ctx context.Context) error {
+		err := c.board.SeekCheckpoint(ctx, source, append(slices.Clip(c.lastResorts), source), lacks)
+		if ctx.Err() == nil {
+			c.report(&c.checkpointProblem, "The checkpoint can't be fetched, so new tags are unknown here", err)
 		}
-	}
+		return err
+	})
 }
 
 func (c *Cache) offer(ctx context.Context, s *session.Session) {
@@ -188,12 +204,15 @@ func (c *Cache) watch(ctx context.Context, source *wire.Client, last wire.Announ
 	ctx, cancel := context.WithTimeout(ctx, askEvery+time.Second)
 	defer cancel()
 	state := c.board.State()
-	news, _ := source.Watch(ctx, wire.Watch{ // the next round finds another source
+	w := wire.Watch{
 		After: ^uint64(0), Whole: state.Whole + 1, Wait: askEvery,
-		KeySeq:     max(state.Chain.Seq(), last.KeySeq),
-		Takedowns:  max(state.Takedowns.Serial, last.Takedowns) + 1,
-		Checkpoint: new(state.Checkpoint.Position()),
-	})
+		KeySeq:    max(state.Chain.Seq(), last.KeySeq),
+		Takedowns: max(state.Takedowns.Serial, last.Takedowns) + 1,
+	}
+	if !c.fetchingCheckpoint.busy.Load() { // or the source would answer at once, again and again
+		w.Checkpoint = new(state.Checkpoint.Position())
+	}
+	news, _ := source.Watch(ctx, w) // the next round finds another source
 	return news
 }
 

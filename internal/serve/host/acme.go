@@ -40,6 +40,7 @@ const (
 // An issuer keeps a certificate for each of a host's names.
 type issuer struct {
 	manager    *autocert.Manager
+	files      *files
 	challenges http.Handler
 	names      []*name
 	peers      []string
@@ -54,8 +55,9 @@ type name struct {
 }
 
 func newIssuer(c Config, domains []string, dir string) *issuer {
-	i := &issuer{peers: c.Peers, asking: make(chan struct{}, peerQuestions), logger: c.Logger, manager: &autocert.Manager{
-		Prompt: autocert.AcceptTOS, Cache: autocert.DirCache(dir), Email: c.ACMEEmail, Client: &acme.Client{DirectoryURL: c.ACMEDirectory},
+	files := newFiles(dir)
+	i := &issuer{files: files, peers: c.Peers, asking: make(chan struct{}, peerQuestions), logger: c.Logger, manager: &autocert.Manager{
+		Prompt: autocert.AcceptTOS, Cache: files, Email: c.ACMEEmail, Client: &acme.Client{DirectoryURL: c.ACMEDirectory},
 	}}
 	if c.Listen != "" {
 		i.challenges = i.manager.HTTPHandler(nil) // which also has it try http-01 when tls-alpn-01 fails
@@ -84,6 +86,7 @@ func (i *issuer) keep(ctx context.Context, n *name) {
 			wait, retry = retry, min(2*retry, longestRetry)
 			continue
 		}
+		i.files.retry(ctx)
 		leaf := certificate.Leaf
 		if old := n.certificate.Swap(certificate); old == nil || !old.Leaf.Equal(leaf) {
 			i.logger.Info("serving HTTPS with a certificate from ACME", "name", n.domain, "until", leaf.NotAfter)
@@ -117,6 +120,9 @@ func (i *issuer) problems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("The certificate for %s has not been renewed, and ends at %s. Check that the name leads here, on port 80 or 443.",
 				n.domain, certificate.Leaf.NotAfter.UTC().Format(time.RFC3339)))
 		}
+	}
+	if err := i.files.failure(); err != nil {
+		problems = append(problems, fmt.Sprintf("What ACME gave can't be saved, so it will be ordered again after a restart: %v", err))
 	}
 	return problems
 }

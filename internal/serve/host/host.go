@@ -36,6 +36,8 @@ type Host struct {
 	config      Config
 	domains     []string                        // for ACME
 	certificate atomic.Pointer[tls.Certificate] // from files
+
+	reloadProblem atomic.Pointer[string]
 }
 
 // New returns a host that doesn't listen yet.
@@ -69,6 +71,18 @@ func (h *Host) Reload(p Ports) error {
 		h.config.Logger.Warn("the ports or ACME's settings have changed, and take a restart")
 	}
 	return nil
+}
+
+// NoteReload takes the outcome of reading the server's settings again. A failure is a problem until one succeeds.
+// Its cause is only logged, since it may quote a file that isn't public.
+func (h *Host) NoteReload(err error) {
+	if err == nil {
+		h.reloadProblem.Store(nil)
+		return
+	}
+	const problem = "the settings were not reloaded"
+	h.config.Logger.Warn(problem, "cause", err)
+	h.reloadProblem.Store(new(problem + ", so the earlier ones are in force, and a restart may fail: the log says why"))
 }
 
 func (h *Host) readCertificate(p Ports) error {

@@ -18,6 +18,7 @@ import (
 type Listener struct {
 	ports    []net.Listener
 	accepted chan accepted
+	host     *Host
 	issuer   *issuer // or nil
 	open     context.Context
 	close    context.CancelFunc
@@ -31,7 +32,7 @@ type accepted struct {
 // Listen binds the ports. ACME's account and certificates are kept in a subfolder of dir.
 func (h *Host) Listen(dir string) (*Listener, error) {
 	c := h.config
-	l := &Listener{accepted: make(chan accepted)}
+	l := &Listener{host: h, accepted: make(chan accepted)}
 	l.open, l.close = context.WithCancel(context.Background())
 	secure := &tls.Config{
 		NextProtos:     []string{"http/1.1", "http/1.0"},
@@ -115,10 +116,17 @@ func (l *Listener) Challenge(path string) http.Handler {
 	return l.issuer
 }
 
-// Problems returns a sentence for each certificate that is missing or overdue for renewal. The listener may be nil.
-func (l *Listener) Problems() []string {
-	if l == nil || l.issuer == nil {
+// Problems returns a sentence for each certificate that is missing, overdue for renewal or unsaved, and for a reload
+// that failed. The listener may be nil.
+func (l *Listener) Problems() (problems []string) {
+	if l == nil {
 		return nil
 	}
-	return l.issuer.problems()
+	if l.issuer != nil {
+		problems = l.issuer.problems()
+	}
+	if problem := l.host.reloadProblem.Load(); problem != nil {
+		problems = append(problems, *problem)
+	}
+	return problems
 }

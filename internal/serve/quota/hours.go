@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/harborline/slipway/internal/base/fail"
 )
 
 // Hours are a part of each day, by the machine's local time. The zero value is all of it.
@@ -53,4 +55,13 @@ func (h Hours) Include(t time.Time) bool {
 		return h.from <= minute && minute < h.to
 	}
 	return h.from <= minute || minute < h.to
+}
+
+// CheckZone refuses hours that would go by UTC because the variable TZ couldn't be read as a zone. Go falls back in silence.
+func (h Hours) CheckZone(tz string, local *time.Location) error {
+	name := strings.TrimPrefix(tz, ":")
+	if h == (Hours{}) || local.String() != "UTC" || name == "" || name == "UTC" || name == "UTC0" {
+		return nil
+	}
+	return fail.As(fail.ErrUsage, "sync_hours go by local time, but TZ=%q names no zone that this system has: give a name such as Europe/Berlin, and install tzdata", tz)
 }

@@ -14,6 +14,7 @@ const (
 	keptBack = 0.1
 	// mostHalvings is how far a server's weight is lowered.
 	mostHalvings = 10
+	mostOthers   = 3
 	day          = 24 * time.Hour
 )
 
@@ -28,6 +29,32 @@ type ledger struct {
 	At    time.Time `json:"at"`
 	// Pressed is when the weight was last being lowered.
 	Pressed time.Time `json:"pressed,omitzero"`
+	// Others are the counts of the last months that the clock has left, in case it was wrong to.
+	Others []monthCount `json:"others,omitempty"`
+}
+
+type monthCount struct {
+	Month time.Time `json:"month"`
+	Used  uint64    `json:"used"`
+}
+
+// turnTo takes up another month's count. A clock that has gone back keeps the present one, if that is more.
+func (l *ledger) turnTo(month, now time.Time) {
+	left, others := monthCount{l.Month, l.Used}, l.Others
+	if month.After(l.Month) {
+		*l = ledger{At: now}
+	}
+	l.Month, l.Others = month, nil
+	for _, other := range others {
+		if other.Month.Equal(month) {
+			l.Used = max(l.Used, other.Used)
+		} else {
+			l.Others = append(l.Others, other)
+		}
+	}
+	if left.Used > 0 {
+		l.Others = append(l.Others[max(0, len(l.Others)+1-mostOthers):], left)
+	}
 }
 
 // A Standing is what follows from the month's traffic. The zero value is that of a server with no limit.
@@ -46,10 +73,9 @@ type Standing struct {
 func (l *ledger) add(sent, fetched uint64, limit units.Bytes, now time.Time) Standing {
 	now = now.UTC()
 	month := time.Date(now.Year(), now.Month(), 1, 0, 0, 0, 0, time.UTC)
-	if month.After(l.Month) {
-		*l = ledger{At: now}
+	if !month.Equal(l.Month) {
+		l.turnTo(month, now)
 	}
-	l.Month = month // a clock that has gone back keeps the count
 	l.Used += sent + fetched
 
 	left := max((1-keptBack)*float64(limit)-float64(l.Used), 0)

@@ -31,7 +31,7 @@ const (
 	saveEvery = 10 * time.Second
 	saveShare = 1000
 	// paddedSize is more than any count takes, so that writing one over another leaves nothing behind.
-	paddedSize = 256
+	paddedSize = 500
 )
 
 // A Meter counts a server's traffic while it has a limit.
@@ -91,7 +91,11 @@ func (m *Meter) Run(ctx context.Context, traffic func() (sent, fetched uint64), 
 		case <-ctx.Done():
 		}
 		nowSent, nowFetched := traffic()
-		before, s := m.Standing(), m.count(nowSent-min(sent, nowSent), nowFetched-min(fetched, nowFetched))
+		before := m.Standing()
+		if before.Limit == 0 { // nothing is counted until there is one
+			sent, fetched = nowSent, nowFetched
+		}
+		s := m.count(nowSent-min(sent, nowSent), nowFetched-min(fetched, nowFetched))
 		sent, fetched = nowSent, nowFetched
 		if s.Spent != before.Spent || s.Exhausted != before.Exhausted {
 			log.Info(cmp.Or(s.Problem(), "there is room under the monthly limit again"))
@@ -137,10 +141,13 @@ func (s Standing) AddTo(status *wire.Status) {
 	}
 }
 
-// CheckLimit refuses a monthly limit that has surely lost its unit.
-func CheckLimit(limit units.Bytes) error {
-	if limit > 0 && limit < 1e5 {
-		return fail.As(fail.ErrUsage, "a monthly limit of %v serves nobody: give it a unit, as in 2TB", limit)
+// CheckLimits refuses a monthly limit, or room to keep free, that has surely lost its unit.
+func CheckLimits(monthly, keepFree units.Bytes) error {
+	switch {
+	case monthly > 0 && monthly < 1e5:
+		return fail.As(fail.ErrUsage, "a monthly limit of %v serves nobody: give it a unit, as in 2TB", monthly)
+	case keepFree > 0 && keepFree < 1e6:
+		return fail.As(fail.ErrUsage, "a keep_free of %v spares nothing: give it a unit, as in 50GB", keepFree)
 	}
 	return nil
 }

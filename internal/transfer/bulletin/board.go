@@ -102,6 +102,9 @@ type Board struct {
 	transfers   map[*transfer]struct{}
 	onTakedown  atomic.Pointer[takedownHooks]
 
+	// partial has the start of a checkpoint whose download was cut. Whoever fetches one takes it out meanwhile.
+	partial chan checkpoint.Partial
+
 	slowPatches atomic.Pointer[SlowPatchSupplier]
 
 	mu      sync.Mutex // serializes changes to state

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -54,15 +55,51 @@ func (b *Board) PostCheckpointChanges(base *checkpoint.Checkpoint, a wire.Announ
 	return b.AdoptCheckpoint(c)
 }
 
+// checkpointTurn is how long a source that isn't trusted to be quick has to send a checkpoint.
+const checkpointTurn = time.Minute
+
+// SeekCheckpoint fetches checkpoints while one is wanted. first, unless it is nil, has a minute. Then each
+// of the others goes on from there, for as long as it keeps sending. It fails if all of those do.
+func (b *Board) SeekCheckpoint(ctx context.Context, first *wire.Client, others []*wire.Client, wanted func() bool) error {
+	if first != nil && wanted() {
+		asking, cancel := context.WithTimeout(ctx, checkpointTurn)
+		_ = b.FetchCheckpoint(asking, first) // the others are asked next
+		cancel()
+	}
+	var failures []error
+	for _, source := range others {
+		if !wanted() {
+			return nil
+		}
+		asking, cancel := wire.WhileFlowing(ctx, checkpointTurn)
+		if err := b.FetchCheckpoint(asking, source); err != nil {
+			failures = append(failures, err)
+		}
+		cancel()
+	}
+	if len(failures) == 0 || len(failures) < len(others) {
+		return nil
+	}
+	return fmt.Errorf("fetch the checkpoint: %w", errors.Join(failures...))
+}
+
 // FetchCheckpoint adopts a server's checkpoint, with any key lists that it needs.
+// One is fetched at a time, and each download goes on from where the last was cut.
 func (b *Board) FetchCheckpoint(ctx context.Context, source *wire.Client) error {
+	var partial checkpoint.Partial
+	select {
+	case partial = <-b.partial:
+		defer func() { b.partial <- partial }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	for {
 		held := b.State()
 		base := held.Checkpoint
 		if base.Position().KeySeq < held.Chain.Seq() { // after a recovery, the changes would be fetched in vain
 			base = nil
 		}
-		c, err := source.Checkpoint(ctx, held.Chain, base)
+		c, err := source.ResumeCheckpoint(ctx, held.Chain, base, &partial)
 		if err == nil {
 			return b.AdoptCheckpoint(c)
 		}

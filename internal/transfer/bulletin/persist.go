@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 )
 
@@ -47,7 +48,8 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 	if err := checkOwner(s, chain); err != nil {
 		return nil, err
 	}
-	b := &Board{store: s, changed: make(chan struct{})}
+	b := &Board{store: s, changed: make(chan struct{}), partial: make(chan checkpoint.Partial, 1)}
+	b.partial <- checkpoint.Partial{}
 	if err := b.saved.load(s, chain); err != nil {
 		return nil, err
 	}

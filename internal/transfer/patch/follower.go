@@ -44,6 +44,8 @@ type Follower struct {
 	pool    *fetch.Pool
 	sources func() []*wire.Client // best first
 	log     *slog.Logger
+	// SlowMemory is the bytes that rebuilding xz files may take. It is set before the first Sync.
+	SlowMemory int64
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -83,7 +85,7 @@ func NewFollower(s *store.Store, board *bulletin.Board, pool *fetch.Pool, source
 			_ = s.Release(name) // left by a crash; on a full disk, the next start tries again
 		}
 	}
-	f := &Follower{patchStore: patches, pool: pool, sources: sources, log: log}
+	f := &Follower{patchStore: patches, pool: pool, sources: sources, log: log, SlowMemory: delta.UsualSlowMemory}
 	f.slow = newSlowSupply(patches, f.runSlow)
 	f.compressors.New = func() any { return new(object.Compressor) }
 	f.ctx, f.stop = context.WithCancel(context.Background())
@@ -255,23 +257,31 @@ func (f *Follower) holdsAll(files []object.ID) bool {
 // try gets an attempt's patches and keeps them, and applies them if that is sooner than whole objects.
 func (f *Follower) try(ctx context.Context, a, previous *attempt) error {
 	chain := f.askForChain(ctx, a)
-	if !f.linkOf(a).Prefers(chain, replacedBy(chain)) {
+	if !f.linkOf(a).Prefers(chain, replacedBy(chain)) || !f.hasRoomFor(chain) {
 		a.giveUp()
 		if a.through > a.after+1 {
 			return nil // nobody relies on a mirror that is behind
 		}
 	}
-	if err := f.fetch(ctx, a, chain); err != nil {
-		return err
+	// A version with no patch may have rewritten the bases of the later ones, which no note tells.
+	// So such a chain is tried before more of it is fetched, in steps that double.
+	step := len(chain)
+	if uint64(len(chain)) < a.through-a.after {
+		step = 1
 	}
-	if previous != nil { // it is rebuilding this one's bases
-		<-previous.over
-	}
-	for _, p := range chain {
-		if a.isOver() {
-			break
+	var waited time.Duration
+	for rest := chain; len(rest) > 0; step *= 2 {
+		next := rest[:min(step, len(rest))]
+		rest = rest[len(next):]
+		began := time.Now()
+		if err := f.fetch(ctx, a, next, replacedBy(chain), waited); err != nil {
+			return err
 		}
-		if err := f.apply(ctx, p.Patch); err != nil {
+		waited += time.Since(began)
+		if previous != nil { // it is rebuilding this one's bases
+			<-previous.over
+		}
+		if useful, err := f.applyAll(ctx, a, next); err != nil || (!useful && len(rest) > 0) {
 			return err
 		}
 	}
@@ -282,6 +292,32 @@ func (f *Follower) try(ctx context.Context, a, previous *attempt) error {
 		}
 	}
 	return nil
+}
+
+// applyAll applies patches until the attempt is over, and reports whether a fair part of their bases were held.
+func (f *Follower) applyAll(ctx context.Context, a *attempt, patches bulletin.PatchNotes) (useful bool, _ error) {
+	var promised, rebuilt uint64
+	for _, p := range patches {
+		if a.isOver() {
+			return false, nil
+		}
+		bytes, err := f.apply(ctx, p.Patch)
+		if err != nil {
+			return false, err
+		}
+		promised, rebuilt = promised+p.Replaces, rebuilt+bytes
+	}
+	return rebuilt >= promised/2, nil
+}
+
+// hasRoomFor reports whether the disk can spare what a chain rebuilds of the versions that it passes.
+func (f *Follower) hasRoomFor(chain bulletin.PatchNotes) bool {
+	var all uint64
+	for _, p := range chain {
+		all += p.Replaces
+	}
+	passing := all - replacedBy(chain)
+	return passing == 0 || int64(passing) <= f.store.Room()/2
 }
 
 // replacedBy returns the least that a chain should spare its last version. Its
@@ -302,13 +338,13 @@ func (a *attempt) isOver() bool {
 	}
 }
 
-// fetch gets the trees of patches. The attempt gives up when the whole objects would have come.
-func (f *Follower) fetch(ctx context.Context, a *attempt, chain bulletin.PatchNotes) error {
+// fetch gets the trees of patches. The attempt gives up when so many bytes of whole objects would
+// have come, counting the time that it has waited for earlier patches.
+func (f *Follower) fetch(ctx context.Context, a *attempt, chain bulletin.PatchNotes, whole uint64, waited time.Duration) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	whole := replacedBy(chain)
-	defer f.limit(a, func(link delta.Receiver) time.Duration { return link.TimeFor(whole) + fetchGrace }, a.giveUp)()
-	defer f.limit(a, func(link delta.Receiver) time.Duration { return link.TimeFor(whole) + passOnFor }, cancel)()
+	defer f.limit(a, func(link delta.Receiver) time.Duration { return link.TimeFor(whole) + fetchGrace - waited }, a.giveUp)()
+	defer f.limit(a, func(link delta.Receiver) time.Duration { return link.TimeFor(whole) + passOnFor - waited }, cancel)()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(fetchesAtOnce)
 	for _, p := range chain {
@@ -319,30 +355,28 @@ func (f *Follower) fetch(ctx context.Context, a *attempt, chain bulletin.PatchNo
 	return group.Wait()
 }
 
-// apply rebuilds a patch's objects. Any that no version needs are garbage to the store.
-func (f *Follower) apply(ctx context.Context, p trust.Patch) error {
+// apply rebuilds a patch's objects, and returns their plain size. Any that no version needs are garbage to the store.
+func (f *Follower) apply(ctx context.Context, p trust.Patch) (uint64, error) {
 	patch, err := delta.OpenTree(ctx, f.store, p.Tree)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	w := f.store.NewWriter()
+	var rebuilt atomic.Uint64
 	put := func(o object.Object) error {
+		rebuilt.Add(uint64(len(o.Plain)))
 		compressor := f.compressors.Get().(*object.Compressor)
 		defer f.compressors.Put(compressor)
 		return w.Put(compressor.Compress(o))
 	}
-	apply := delta.Apply
+	options := delta.ApplyOptions{Bases: f.store, Put: put, MaxWork: p.Work, Workers: delta.ApplyWorkers()}
 	if p.Slow {
-		apply = delta.ApplySlow
+		err = delta.ApplySlow(ctx, patch, options, f.SlowMemory)
+	} else {
+		err = delta.Apply(ctx, patch, options)
 	}
-	err = apply(ctx, patch, delta.ApplyOptions{
-		Bases:   f.store,
-		Put:     put,
-		MaxWork: p.Work,
-		Workers: delta.ApplyWorkers(),
-	})
 	if err := errors.Join(err, w.Flush()); err != nil {
-		return fmt.Errorf("apply the patch to version %d: %w", p.Version, err)
+		return 0, fmt.Errorf("apply the patch to version %d: %w", p.Version, err)
 	}
-	return nil
+	return rebuilt.Load(), nil
 }

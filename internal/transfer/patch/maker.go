@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -37,6 +36,8 @@ func makerWorkers() int { return min(runtime.GOMAXPROCS(0), 16) }
 type Maker struct {
 	patchStore
 	log *slog.Logger
+	// Signer returns the current key, for slow patches. It is set before the Maker is used.
+	Signer func() trust.Signer
 	// lease shields what is put from now until release.
 	lease func() (release func())
 
@@ -47,7 +48,6 @@ type Maker struct {
 
 	slow                     *slowSupply
 	slowPlanning, slowMaking *semaphore.Weighted
-	signer                   atomic.Pointer[trust.Signer] // of the newest version
 
 	forecasts chan Forecast
 
@@ -103,7 +103,6 @@ func (m *Maker) Prepare(from, to object.ID) {
 // Committed sees that a new version gets its patch and notes, if a patch pays.
 // It returns at once, and must come before the root is posted.
 func (m *Maker) Committed(from object.ID, root trust.Root, signer trust.Signer) {
-	m.signer.Store(&signer)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	j := m.jobFor(from, root.Tree, true)

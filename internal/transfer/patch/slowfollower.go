@@ -41,7 +41,7 @@ func (f *Follower) considerSlow(ctx context.Context, have, target uint64) bool {
 	if have == 0 || target <= after || target-after > wire.MaxSlowPatches {
 		return false
 	}
-	link := delta.Receiver{Rate: slowRate, Workers: delta.ApplyWorkers()}
+	link := delta.Receiver{Rate: slowRate, Workers: min(delta.ApplyWorkers(), int(f.SlowMemory/delta.UsualSlowMemory))}
 	for link.Rate >= slowRate {
 		received, ok := f.watchLink(ctx)
 		if !ok {
@@ -61,7 +61,7 @@ func (f *Follower) considerSlow(ctx context.Context, have, target uint64) bool {
 		files = append(files, p.Files...)
 	}
 	making, sooner := forecastSlow(link, chain)
-	if !sooner || f.holdsAll(files) {
+	if !sooner || f.holdsAll(files) || !f.hasRoomFor(chain) {
 		return false
 	}
 	a := newAttempt(after, target, link)
@@ -122,7 +122,7 @@ func (f *Follower) trySlow(ctx context.Context, a, previous *attempt, patience t
 		if p.Tree.IsZero() {
 			continue
 		}
-		if err := f.apply(ctx, p.Patch); err != nil {
+		if _, err := f.apply(ctx, p.Patch); err != nil {
 			return err
 		}
 	}

@@ -45,10 +45,6 @@ func (m *Maker) runSlow(ctx context.Context, e errand) error {
 
 // settleSlow signs the first note of a version's slow patch, or makes the patch and signs the second.
 func (m *Maker) settleSlow(ctx context.Context, version uint64, makes bool) error {
-	signer := m.signer.Load()
-	if signer == nil {
-		return errors.New("this node has seen no publish since it started")
-	}
 	var roots [2]trust.SignedRoot
 	for i := range roots {
 		root, release, err := m.store.Acquire(version - 1 + uint64(i))
@@ -78,7 +74,7 @@ func (m *Maker) settleSlow(ctx context.Context, version uint64, makes bool) erro
 		}
 	}
 	p.Slow = true
-	note, err := signer.SignPatch(planned.describe(p, roots[1].Root))
+	note, err := m.Signer().SignPatch(planned.describe(p, roots[1].Root))
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,14 @@ package xz
 type text struct {
 	bytes []byte
 	start int // the place of bytes[0]
+	// room, unless it is 0, is the capacity to take at once, so that no smaller buffers are left as garbage.
+	room int
+}
+
+// roomFor returns the capacity with which a text can always keep its last so many bytes, and add a chunk.
+func roomFor(kept int) int {
+	needed := kept + 1 + maxChunkText
+	return needed + needed/4
 }
 
 func (t *text) end() int { return t.start + len(t.bytes) }
@@ -24,7 +32,11 @@ func (t *text) reserve(count, keep int) {
 	keep = max(keep, t.start)
 	kept := t.bytes[keep-t.start:]
 	if needed := len(kept) + count; needed+needed/4 > cap(t.bytes) { // or it would be moved too often
-		t.bytes = make([]byte, 0, 2*needed)
+		size := 2 * needed
+		if t.room >= needed+needed/4 {
+			size = t.room
+		}
+		t.bytes = make([]byte, 0, size)
 	}
 	t.bytes, t.start = append(t.bytes[:0], kept...), keep
 }

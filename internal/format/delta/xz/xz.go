@@ -2,12 +2,13 @@
 // compressor's search. docs/reference/formats/patches.md has the outline, and journal/xz-patches.md the reasons.
 //
 // Given LZMA's tokens there is one way to write them. But its coding adapts from the start of a block to the end,
-// so both files are unpacked whole, in one pass, on one core. That takes about four dictionaries of memory.
+// so both files are unpacked whole, in one pass, on one core. That takes two and a half dictionaries of memory.
 // Files and recipes are untrusted.
 package xz
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 )
@@ -39,11 +40,32 @@ type Recipe struct {
 	Coded      []byte
 }
 
-// Memory is about the bytes that [Rebuild] takes.
-func (r Recipe) Memory() int { return 4*min(r.Dictionary, r.Text) + 16<<20 }
+// otherMemory is ample for the tokens and the models.
+const otherMemory = 6 << 20
 
-// Limits bound a recipe's Text, and the size of its Coded.
-type Limits struct{ Text, Coded int }
+// room returns the capacity for each file's text.
+func (r Recipe) room() int { return min(roomFor(r.Dictionary), r.Text+r.Text/4) }
+
+// Memory is about the bytes that [Rebuild] takes.
+func (r Recipe) Memory() int { return 2*r.room() + otherMemory + len(r.Coded) }
+
+// Limits bound a recipe's Text and Dictionary, and the size of its Coded. A Dictionary of 0 stands for [MaxDictionary].
+type Limits struct{ Text, Dictionary, Coded int }
+
+// room returns the capacity for each file's text, which [Describe] also reads ahead.
+func (l Limits) room() int {
+	return min(roomFor(cmp.Or(l.Dictionary, MaxDictionary)+maxEdit+maxRun), l.Text+l.Text/4)
+}
+
+// Memory is about the bytes that [Describe] takes.
+func (l Limits) Memory() int { return 2*l.room() + 4*otherMemory + 2*l.Coded }
+
+// DictionaryOf returns the size of the dictionary with which a file begins.
+func DictionaryOf(file io.Reader) (int, error) {
+	in := newContainer(file)
+	c, _, err := in.next()
+	return c.dictionary, err
+}
 
 // A budget counts the text and the dictionaries of both files.
 type budget struct{ used, most Recipe }
@@ -59,9 +81,10 @@ func (b *budget) spend(c *chunk) error {
 
 // Describe returns the recipe for newer. Any error but a reader's is an [ErrUnfit].
 func Describe(older, newer io.Reader, limits Limits) (Recipe, error) {
-	b := &budget{most: Recipe{Text: limits.Text, Dictionary: MaxDictionary}}
+	b := &budget{most: Recipe{Text: limits.Text, Dictionary: cmp.Or(limits.Dictionary, MaxDictionary)}}
 	file := &reader{container: newContainer(newer), budget: b, keepsChunks: true}
 	p := &predictor{coder: newEncoder(nil), older: &reader{container: newContainer(older), budget: b}}
+	file.text.room, p.older.text.room = limits.room(), limits.room()
 	p.nextRun = func(last run) (run, error) { return findRun(p.older, file, last) }
 	for place := 0; ; {
 		if err := file.readTo(place + 1); err != nil {
@@ -92,7 +115,8 @@ func Describe(older, newer io.Reader, limits Limits) (Recipe, error) {
 func Rebuild(older io.Reader, r Recipe, newer io.Writer) error {
 	b := &budget{most: r}
 	p := &predictor{coder: newDecoder(r.Coded), older: &reader{container: newContainer(older), budget: b}}
-	z, text := new(lzma), new(text)
+	z, text := new(lzma), &text{room: r.room()}
+	p.older.text.room = r.room()
 	var encoder coder
 	var written []byte
 	for {

@@ -1,0 +1,159 @@
+package mirror
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/protocol/wire"
+)
+
+const (
+	// remindEvery bounds how long a witness that has restarted is without the watermark.
+	remindEvery   = 30 * time.Second
+	reportTimeout = 10 * time.Second
+	// tellingTakes is how long readers of /latest wait for the witnesses to hear of a version. It allows for a detour.
+	tellingTakes = detourAfter + 2*time.Second
+	// An origin node hears from the whole fleet, so it is told of burstReports switches in a row, and of one for
+	// each burstEnds that passes. Beyond that it is told that the watermark is rising, and then nothing until it rests.
+	burstReports = 8
+	burstEnds    = 5 * time.Second
+)
+
+// A reporter brings watermarks to one witness, under one name of the disk.
+type reporter struct {
+	*witnesses
+	witness *wire.Client
+	names   []string
+	// messenger passed on the last watermark, if that didn't arrive directly. It is asked at once for the next.
+	messenger *wire.Client
+	delivered wire.Watermark
+}
+
+func (w *witnesses) reporterTo(witness *wire.Client) *reporter {
+	return &reporter{witnesses: w, witness: witness, names: w.ids()}
+}
+
+// run keeps the witness informed until ctx ends.
+func (r *reporter) run(ctx context.Context) {
+	pace := rate.NewLimiter(rate.Inf, burstReports)
+	if r.sources.isOrigin(r.witness.String()) {
+		pace = rate.NewLimiter(rate.Every(burstEnds), burstReports)
+	}
+	firstRetry := backoff{longest: burstEnds, last: detourAfter / 2} // a dead node costs each mirror several requests a try
+	retry := firstRetry
+	var report wire.Watermark
+	for ctx.Err() == nil {
+		version, raised := r.watermark()
+		if version != report.Version {
+			report = wire.Watermark{Version: version, Rising: !pace.Allow()}
+		}
+		err := r.send(ctx, report)
+		if err == nil {
+			retry = firstRetry
+		}
+		switch {
+		case isNoWitness(err):
+			delay.For(ctx, jitter(remindEvery))
+		case err != nil:
+			awaitOrTimeout(ctx, raised, retry.next())
+		case report.Rising:
+			report = wire.Watermark{Version: r.awaitRest(ctx)}
+		default:
+			awaitOrTimeout(ctx, raised, jitter(remindEvery))
+		}
+	}
+}
+
+// send gives the witness a report, and notes what it then knows.
+func (r *reporter) send(ctx context.Context, report wire.Watermark) (err error) {
+	if !r.maySend(report) {
+		return nil
+	}
+	if report == r.delivered { // a witness that misses a reminder merely knows nothing
+		err = r.tell(ctx, report)
+	} else {
+		err = r.deliver(ctx, report)
+	}
+	if err == nil {
+		r.delivered = report
+	}
+	url := r.witness.String()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.saved.ID != r.names[0] || (err != nil && context.Cause(ctx) == context.Canceled) { //nolint:errorlint // a deadline is the witness's failure
+		return err
+	}
+	if _, failing := r.failingSince[url]; err == nil {
+		delete(r.failingSince, url)
+	} else if !failing {
+		r.failingSince[url] = time.Now()
+	}
+	switch {
+	case isNoWitness(err), err == nil && report.Rising:
+		r.knows[url] = anyVersion
+	case err == nil:
+		r.knows[url] = report.Version
+	}
+	r.release()
+	return err
+}
+
+// maySend reports whether a report is still true. A final one ends the witness's leave to offer any version.
+func (r *reporter) maySend(report wire.Watermark) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if report.Rising {
+		return true
+	}
+	if report.Version < r.floor.told.Load() && report.Version < r.version {
+		return false
+	}
+	url := r.witness.String()
+	r.knows[url] = min(r.knows[url], report.Version)
+	return true
+}
+
+func (r *reporter) tell(ctx context.Context, report wire.Watermark) error {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	highest, err := r.witness.ReportWatermark(ctx, r.names, report)
+	if version, _ := r.watermark(); err == nil && highest.Version > version {
+		r.checkName(ctx)
+	}
+	return err
+}
+
+// checkName has the disk renamed if the witness has heard more under its name than this mirror has said.
+func (r *reporter) checkName(ctx context.Context) {
+	highest, err := r.witness.ReportWatermark(ctx, r.names[:1], wire.Watermark{})
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err == nil && highest.Version > r.version && r.saved.ID == r.names[0] && time.Since(r.renamedAt) > renameEvery {
+		r.shared, r.renamedAt = true, time.Now()
+		r.wake()
+	}
+}
+
+// awaitRest returns the watermark once it has stayed the same for burstEnds.
+func (w *witnesses) awaitRest(ctx context.Context) uint64 {
+	for {
+		version, raised := w.watermark()
+		if !awaitOrTimeout(ctx, raised, burstEnds) {
+			return version
+		}
+	}
+}
+
+// awaitOrTimeout reports whether event came within that time, and before ctx ended.
+func awaitOrTimeout(ctx context.Context, event <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-event:
+		return true
+	case <-time.After(timeout):
+	case <-ctx.Done():
+	}
+	return false
+}
