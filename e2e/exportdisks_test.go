@@ -34,6 +34,31 @@ func TestAnExportThatAVersionHasFilledTakesItsRevert(t *testing.T) {
 	s.want("4", "slipway export disk/export")
 }
 
+func TestAFullExportTakesARevertThoughItsStateIsOnThatDisk(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.mountOrSkip("disk", "mount -t tmpfs -o size=1m none")
+	const export = "slipway export disk/export --state disk/state"
+	s.sh("echo 1 >tree/index; slipway publish tree; %s", export)
+	s.sh("seq 400 | split -l1 - tree/x; slipway publish tree")
+	s.wantExit(1, "no space left", export)
+	s.sh("rm -rf disk/state/*/cache; cat /dev/zero >disk/filler || true; slipway revert 2 --allow-mass-delete")
+	s.want("3", export+" 2>/dev/null")
+}
+
+func TestACacheThatHasUsedUpTheInodesTakesANewVersion(t *testing.T) {
+	need(t, "curl")
+	s := newLoneSite(t, time.Hour)
+	s.mountOrSkip("disk", "mount -t tmpfs -o size=64m,nr_inodes=400 none")
+	s.sh("seq 500 | split -da3 -l1 - tree/x; slipway publish tree")
+	addr := testport.Addr(t, "127.0.0.2")
+	s.serve("slipway cache --data disk/cache --listen %s --size 32MB", addr)
+	s.awaitLatest(addr, 1)
+	s.sh("curl -fs 'http://%s/v/1/x[000-499]'; test $(df --output=iavail disk | tail -1) -ge 200", addr)
+	s.sh("touch tree/index; slipway publish tree")
+	s.awaitLatest(addr, 2)
+}
+
 func TestWhatGetHasFinishedOutlastsAPowerCut(t *testing.T) {
 	need(t, "mkfs.ext4")
 	s := newLoneSite(t, time.Hour)

@@ -19,10 +19,10 @@ func TestKnownASourceThatIsClosedThroughoutIsRefused(t *testing.T) {
 	testbug.Known(t, "v5-21-closed-folder-goes-public", unless(s.sh("slipway publish closed --base 1 || echo refused"), "refused"))
 }
 
-func TestKnownAFoldersExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
+func TestAFoldersExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
 	s := newStagingSite(t)
 	s.sh("echo secret >tree/passwords.db; slipway publish tree; slipway publish B --base 2 --exclude '*.db' 2>said")
-	testbug.Known(t, "limit-excluded-path-stays", unless(s.sh("grep -om1 passwords.db said || true"), "passwords.db"))
+	s.sh("grep passwords.db said")
 }
 
 func TestKnownAKeyThatACheckPrintsIsHidden(t *testing.T) {

@@ -53,6 +53,8 @@ func TestWatchFailsOverAVersionThatExpiredUnreported(t *testing.T) {
 	s.awaitOutput("with 1 retained", "slipway status")
 	s.wantExit(5, "--after 2", "slipway watch --reached 0 --after 1 --exec false")
 	s.wantExit(1, "failed for version 3", "slipway watch --reached 0 --after 2 --exec false")
+	s.serve(`slipway watch --reached 0 --after 2 --exec 'slipway diff "$SLIPWAY_PREVIOUS" "$SLIPWAY_VERSION" >changes'`)
+	s.awaitOutput("A f", "cat changes")
 }
 
 func TestSilentMirrorsStillCountAfterARecovery(t *testing.T) {

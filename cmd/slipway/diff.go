@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/read/session"
 )
 
@@ -18,7 +19,7 @@ func newDiffCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "diff N M",
 		Short: "List the paths that differ between two versions",
-		Long:  "List what turns version N into version M: A for an added path, D for a deleted one and M for a modified one.",
+		Long:  "List what turns version N into version M: A for an added path, D for a deleted one and M for a modified one.\nAn N of 0 is the empty tree.",
 		Args:  cobra.ExactArgs(2),
 	}
 	flags := addReadFlags(cmd)
@@ -31,16 +32,21 @@ func newDiffCommand() *cobra.Command {
 			return err
 		}
 		return flags.withReader(func(r *session.Reader) error {
-			older, err := r.At(cmd.Context(), n)
-			if err != nil {
-				return err
-			}
-			defer older.Close()
 			newer, err := r.At(cmd.Context(), m)
 			if err != nil {
 				return err
 			}
 			defer newer.Close()
+			if n == 0 {
+				return list(cmd, nul, func(l *lister) error {
+					return printChanges(l, newer.DiffTrees(cmd.Context(), object.ID{}, newer.Root().Tree))
+				})
+			}
+			older, err := r.At(cmd.Context(), n)
+			if err != nil {
+				return err
+			}
+			defer older.Close()
 			// The lower version expires first, so it is the one to hold.
 			holding := older
 			if m < n {

@@ -40,9 +40,10 @@ func newWatchCommand() *cobra.Command {
 one. It needs no key, waits out any outage, and runs until it is stopped.
 
 With --exec, a version is printed once the command has passed for it. The command
-has the version in $SLIPWAY_VERSION, and the one before in $SLIPWAY_PREVIOUS.
-If it fails, watch exits 1, and says how to go on from there. It exits 5 in the
-same way if a version has expired before its turn.`,
+has the version in $SLIPWAY_VERSION, and the one before in $SLIPWAY_PREVIOUS,
+which is 0 if there is none or it has expired. If the command fails, watch exits
+1, and says how to go on from there. It exits 5 in the same way if a version has
+expired before its turn.`,
 		Example: `  slipway watch --exec 'slipway diff "$SLIPWAY_PREVIOUS" "$SLIPWAY_VERSION" >changes && ./announce <changes'`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -116,7 +117,7 @@ func (w *watcher) reportNext(ctx context.Context, r *session.Reader) error {
 		if before := r.Chain().Latest().Before(root.Version); before > w.last {
 			return fail.As(fail.ErrExpired, "the versions after %d and up to %d have expired unreported; to go on without them, run this again with --after %[2]d", w.last, before)
 		}
-		if err := w.report(ctx, root); err != nil {
+		if err := w.report(ctx, r, root); err != nil {
 			return err
 		}
 		w.last = root.Version
@@ -146,10 +147,22 @@ func (w *watcher) rootsThrough(ctx context.Context, r *session.Reader, newest ui
 	return roots, nil
 }
 
-func (w *watcher) report(ctx context.Context, root trust.SignedRoot) error {
+// previous returns the version that was reported last, or 0 if that can never be read again.
+func (w *watcher) previous(ctx context.Context, r *session.Reader) uint64 {
+	s, err := r.At(ctx, w.last)
+	if errors.Is(err, fail.ErrExpired) || errors.Is(err, fail.ErrNotFound) {
+		return 0
+	}
+	if err == nil {
+		_ = s.Close() // never fails
+	}
+	return w.last
+}
+
+func (w *watcher) report(ctx context.Context, r *session.Reader, root trust.SignedRoot) error {
 	if w.script != "" {
 		shell := newShell(ctx, w.cmd, w.script)
-		shell.Env = append(shell.Environ(), "SLIPWAY_REPO="+w.repoFile, fmt.Sprint("SLIPWAY_VERSION=", root.Version), fmt.Sprint("SLIPWAY_PREVIOUS=", w.last))
+		shell.Env = append(shell.Environ(), "SLIPWAY_REPO="+w.repoFile, fmt.Sprint("SLIPWAY_VERSION=", root.Version), fmt.Sprint("SLIPWAY_PREVIOUS=", w.previous(ctx, r)))
 		if err := shell.Run(); err != nil {
 			return fmt.Errorf("the command failed for version %d: %w; to go on with that version, run this again with --after %d", root.Version, err, w.last)
 		}

@@ -2,11 +2,14 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/publish/workcopy"
@@ -25,6 +28,10 @@ func (u *undoPlanner) amend(ctx context.Context, head *session.Session, reverse 
 		return err
 	}
 	result.top = applied.Root.Tree
+	in, err := u.amendedFolder(ctx, result.Tree())
+	if err != nil {
+		return err
+	}
 
 	scratch, err := os.MkdirTemp("", "slipway-revert-")
 	if err != nil {
@@ -33,7 +40,7 @@ func (u *undoPlanner) amend(ctx context.Context, head *session.Session, reverse 
 	defer os.RemoveAll(scratch)
 	options := workcopy.Options{
 		Repo: u.Repo, StateDir: filepath.Join(scratch, "state"), Tree: filepath.Join(scratch, "tree"),
-		Prefix: new(manifest.Join(u.prefix, u.AmendIn)), Temporary: true,
+		Prefix: new(manifest.Join(u.prefix, in)), Temporary: true,
 	}
 	if err := os.Mkdir(options.Tree, 0o777); err != nil {
 		return err
@@ -57,7 +64,7 @@ func (u *undoPlanner) amend(ctx context.Context, head *session.Session, reverse 
 	if err := wc.Scan(ctx, scan); err != nil {
 		return err
 	}
-	if err := addAll(d.edits, u.AmendIn, amendments.Changes("")); err != nil {
+	if err := addAll(d.edits, in, amendments.Changes("")); err != nil {
 		return err
 	}
 	if err := addAll(d.edits, "", reverse.Changes("")); err != nil {
@@ -65,6 +72,21 @@ func (u *undoPlanner) amend(ctx context.Context, head *session.Session, reverse 
 	}
 	// A folder that the command has made again no longer takes with it what it had gained.
 	return u.diff(ctx, result, head.Root().Tree, result.top, d.edits)
+}
+
+// amendedFolder returns where --run-in leads in a tree, relative to the prefix.
+func (u *undoPlanner) amendedFolder(ctx context.Context, tree manifest.Tree) (string, error) {
+	folder, _, err := tree.Resolve(ctx, manifest.Join(u.prefix, u.AmendIn))
+	if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
+		return u.AmendIn, nil // the checkout says so, if it matters
+	}
+	if err != nil {
+		return "", err
+	}
+	if !manifest.Within(folder, u.prefix) {
+		return "", fail.As(fail.ErrUsage, "--run-in: %q leads to %q, which is outside the prefix", u.AmendIn, folder)
+	}
+	return strings.TrimPrefix(strings.TrimPrefix(folder, u.prefix), "/"), nil
 }
 
 // unpublished is a [workcopy.Version] that differs from a session's by some

@@ -87,6 +87,7 @@ func (d *draft) noteExclusions(obeyed *pathlist.Transcript) error {
 		return err
 	}
 	exclusions := &control.Exclusions{Patterns: obeyed.CommandLine, Changed: d.exclusionsChanged, Skipped: skipped}
+	exclusions.Unremembered = len(obeyed.CommandLine) > 0 && !d.knowsLastExclusions && !d.request.Sync
 	for _, dir := range slices.Sorted(maps.Keys(files)) {
 		if _, skip := unneeded[dir]; !skip {
 			exclusions.Files = append(exclusions.Files, control.IgnoreFile{Dir: control.Path(dir), Text: control.Path(files[dir])})

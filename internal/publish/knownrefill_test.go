@@ -2,13 +2,15 @@ package publish
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/publish/workcopy"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func (u *user) wantRefusedWithoutPrune() {
@@ -54,7 +56,7 @@ func TestARestoreThatOnlyRemovesAFileDeletesNothing(t *testing.T) {
 	u.wantRefusedWithoutPrune()
 }
 
-func TestKnownATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
+func TestATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)
 	u.mustTar("passwords.db=")
@@ -62,9 +64,19 @@ func TestKnownATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
 	check(t, err)
 	outcome, err := u.tar(makeTar(t, "page="), func(p *Publisher) { p.Exclude = rules })
 	check(t, err)
-	var fault error
-	if outcome.Notes == nil {
-		fault = errors.New("nothing says that it is still public")
+	if outcome.Notes == nil || outcome.Notes.StillPublic.Total != 1 {
+		t.Errorf("the notes are %+v", outcome.Notes)
 	}
-	testbug.Known(t, "limit-excluded-path-stays", fault)
+
+	// In a large tree it looks in the folders that lead to the tar's files.
+	large := []string{"pool/own/key.db=", "pool/other/far.db="}
+	for i := range 10_000 {
+		large = append(large, fmt.Sprintf("pool/other/%d=", i))
+	}
+	u.mustTar(large...)
+	outcome, err = u.tar(makeTar(t, "pool/own/new=", "passwords.db="), func(p *Publisher) { p.Exclude = rules })
+	check(t, err)
+	if got := outcome.Notes.StillPublic.Paths; !slices.Equal(got, []control.Path{"passwords.db", "pool/own/key.db"}) {
+		t.Errorf("it names %q", got)
+	}
 }

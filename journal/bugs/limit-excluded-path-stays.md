@@ -1,6 +1,6 @@
 # An excluded path stays published, silently
 
-State: partly fixed (a tar names no published path that it lacks)
+State: fixed, but for distant folders of a large prefix; see [the later fix](excluded-path-stays-public-in-silence.md)
 
 **Found by** the project's own journal or manual, and reproduced by a model on 0.4.0.
 

@@ -3,6 +3,7 @@ package commit
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -32,7 +33,7 @@ func scopeAsExpected(t *transaction) rule {
 			return err
 		}
 		if path != "" {
-			return refuse(control.ErrHeadMoved, "another publish has changed %q meanwhile", path)
+			return t.blame(ctx, path)
 		}
 		if staged == folder {
 			return nil
@@ -42,6 +43,22 @@ func scopeAsExpected(t *transaction) rule {
 		}
 		return err
 	}}
+}
+
+// blame refuses a request for an unexpected path. Only one that a version has changed is worth another try.
+func (t *transaction) blame(ctx context.Context, path string) error {
+	if t.Stage != "" && !strings.HasPrefix(path, "/") {
+		staged, stagedErr := t.before.Find(ctx, path)
+		published, publishedErr := manifest.Tree{Nodes: t.nodes, Root: t.Published}.Find(ctx, path)
+		if err := errors.Join(stagedErr, publishedErr); err != nil {
+			return err
+		}
+		if !staged.Same(published) {
+			return refuse(fail.ErrConflict, "conflict: nothing was staged, because the stage changes %q, and the source was checked without that; "+
+				"take it out with slipway stage remove, or make the stage equal to the source with --sync --base N", path)
+		}
+	}
+	return refuse(control.ErrHeadMoved, "another publish has changed %q meanwhile", path)
 }
 
 // diffIn is [manifest.Diff] for two nodes of one folder.

@@ -23,7 +23,7 @@ func newlyExcludedPathsAreNamed(t *transaction) rule {
 	if t.intent.Exclusions == nil {
 		return rule{}
 	}
-	s := &exclusionSearch{transaction: t, given: *t.intent.Exclusions, edited: pathSet{}}
+	s := &exclusionSearch{transaction: t, given: *t.intent.Exclusions, edited: pathSet{}, noted: pathSet{}}
 	s.already = t.newFilter(&s.budget, control.Exclusions{}, t.before)
 	s.commandLine = t.newFilter(&s.budget, control.Exclusions{Patterns: s.given.Patterns}, manifest.Tree{})
 	if t.Sync { // which comes to every excluded path anyway
@@ -41,6 +41,8 @@ type exclusionSearch struct {
 	already, commandLine *filter
 	// edited are the folders whose ignore file the request adds or changes.
 	edited pathSet
+	// noted are the paths that have been named.
+	noted pathSet
 	// byFiles are the noted paths that the command line doesn't exclude.
 	byFiles control.PathList
 }
@@ -129,6 +131,69 @@ func (s *exclusionSearch) searchAll(ctx context.Context) error {
 			return err
 		}
 	}
+	if !s.given.Unremembered {
+		return nil
+	}
+	return s.searchNearby(ctx, source)
+}
+
+// nearbyNames bounds the search for a source that has no last publish, since it is made each time.
+const nearbyNames = 10_000
+
+// searchNearby goes through all of a small scope. In a large one, it lists the folders that the request passes through.
+func (s *exclusionSearch) searchNearby(ctx context.Context, source *filter) error {
+	scope := string(s.Scope)
+	top, err := s.before.Find(ctx, scope)
+	if err != nil || top.Kind != manifest.Dir || s.edited.covers(scope) {
+		return err
+	}
+	if scope == "" {
+		if top.Count, err = s.countAll(ctx, top); err != nil {
+			return err
+		}
+	}
+	if top.Count <= nearbyNames {
+		return s.searchFolder(ctx, source, scope)
+	}
+	room, listed := nearbyNames, pathSet{}
+	for c, err := range s.Changes(ctx) {
+		for dir := c.Path; err == nil && dir != scope && dir != "" && !listed[manifest.Parent(dir)]; {
+			dir = manifest.Parent(dir)
+			listed[dir] = true
+			err = s.searchNames(ctx, source, dir, &room)
+		}
+		if err != nil || room <= 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// countAll returns how many paths the tree has, or some number above [nearbyNames].
+func (s *exclusionSearch) countAll(ctx context.Context, top manifest.Entry) (count uint64, _ error) {
+	for e, err := range s.before.List(ctx, top, "") {
+		if count += 1 + e.Count; err != nil || count > nearbyNames {
+			return count, err
+		}
+	}
+	return count, nil
+}
+
+// searchNames visits what is directly in a folder, while there is room.
+func (s *exclusionSearch) searchNames(ctx context.Context, source *filter, dir string, room *int) error {
+	*room--
+	folder, err := s.before.Find(ctx, dir)
+	if err != nil || folder.Kind != manifest.Dir {
+		return err
+	}
+	for e, err := range s.before.List(ctx, folder, "") {
+		if *room--; err != nil || *room < 0 {
+			return err
+		}
+		if err := s.visit(ctx, source, manifest.Item{Path: manifest.Join(dir, e.Name), Entry: e}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -160,8 +225,11 @@ func (s *exclusionSearch) visit(ctx context.Context, source *filter, item manife
 	if err != nil {
 		return err
 	}
-	if !stays.Same(item.Entry) {
+	if !stays.Same(item.Entry) || s.noted[item.Path] {
 		return nil
+	}
+	if s.given.Unremembered && len(s.noted) < nearbyNames+len(s.given.Skipped) { // whose searches overlap
+		s.noted[item.Path] = true
 	}
 	return s.note(ctx, item)
 }

@@ -58,6 +58,8 @@ type Exclusions struct {
 	Changed []Path `json:"changed,omitempty"`
 	// Skipped are the paths, relative to Scope, that Patterns have left out of a source with no last publish.
 	Skipped []Path `json:"skipped,omitempty"`
+	// Unremembered says that the source has no last publish, so that Patterns may be new, and may match paths that it has lost.
+	Unremembered bool `json:"unremembered,omitempty"`
 }
 
 // An IgnoreFile is one of a source's. Its text is encoded as a path is, since a comment may hold any bytes.

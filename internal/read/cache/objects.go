@@ -32,6 +32,8 @@ const (
 	nameCost = 128
 	// keptFree is left on a full disk for roots and takedowns.
 	keptFree = 1 << 20
+	// keptInodes are left for those too. Small files use up an ext4 disk's inodes long before its blocks.
+	keptInodes = 256
 	// unsavedBytes is the memory for objects that the disk won't take.
 	unsavedBytes = 32 << 20
 
@@ -136,6 +138,15 @@ func freeBytes(dir string) int64 {
 		return 1 << 62 // a write will tell
 	}
 	return int64(disk.Bavail * uint64(disk.Bsize))
+}
+
+// inodesShort returns how many files must go before the disk has [keptInodes] free.
+func inodesShort(dir string) int {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(dir, &disk) != nil || disk.Files == 0 { // as on Btrfs, which makes them as they are needed
+		return 0
+	}
+	return keptInodes - int(min(disk.Ffree, keptInodes))
 }
 
 func suffix(node bool) string {
@@ -368,6 +379,9 @@ func (o *objects) write(e entry, data []byte, generation uint64) error {
 
 // makeRoom evicts until the limit and the disk have room for so many more bytes. The caller holds writing.
 func (o *objects) makeRoom(bytes int64) bool {
+	for range inodesShort(o.dir) {
+		o.evict(1)
+	}
 	_, used := o.usage()
 	return o.evict(max(used+bytes-o.limit, bytes+keptFree+o.keepFree-o.free()))
 }

@@ -239,9 +239,10 @@ func (e *Export) update(ctx context.Context, following bool) (*session.Session, 
 	for discarded := false; ; {
 		s, result, err := e.attempt(ctx, following)
 		again := errors.Is(err, errNewOrders)
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if isFull(err) {
 			again = e.makeRoom()
-			if !again && !discarded && s != nil && s.Root().Version != e.state.Fetching {
+			superseded := errors.Is(err, errNewVersion) || s != nil && s.Root().Version != e.state.Fetching
+			if !again && !discarded && superseded {
 				discarded = true
 				again = e.discardWorkTree()
 			}
@@ -253,6 +254,11 @@ func (e *Export) update(ctx context.Context, following bool) (*session.Session, 
 	}
 }
 
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// errNewVersion is a pin that had no room. Only a newer version's root has to be saved.
+var errNewVersion = errors.New("can't save the new version's root")
+
 func (e *Export) attempt(ctx context.Context, following bool) (s *session.Session, result Result, err error) {
 	if err := e.load(); err != nil {
 		return nil, result, err
@@ -261,6 +267,9 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 		return nil, result, err
 	}
 	s, pinErr := e.pin(ctx)
+	if isFull(pinErr) {
+		defer func() { err = errors.Join(errNewVersion, err) }()
+	}
 	// Orders come first, since obeying them needs no version, no free tree and no space.
 	orders := e.reader.Takedowns(ctx)
 	if !following && !errors.Is(pinErr, fail.ErrUnavailable) { // a follower asks while it waits

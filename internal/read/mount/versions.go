@@ -4,9 +4,11 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/harborline/slipway/internal/read/session"
 )
@@ -25,12 +27,17 @@ type versions struct {
 	fixed    uint64
 	sessions *lru.Cache[uint64, *session.Session]
 
-	pinning  sync.Mutex
-	newest   uint64
-	pinnedAt time.Time
+	// pinning lets all who wait share one attempt, and its failure.
+	pinning singleflight.Group
+	pinned  atomic.Pointer[pinned]
 
 	mu      sync.Mutex
 	numbers []uint64 // by slot, from slot 1
+}
+
+type pinned struct {
+	version uint64
+	at      time.Time
 }
 
 func newVersions(reader *session.Reader, fixed uint64) *versions {
@@ -46,21 +53,20 @@ func (v *versions) latest(ctx context.Context) (uint64, error) {
 		_, err := v.open(ctx, v.fixed)
 		return v.fixed, err
 	}
-	v.pinning.Lock()
-	defer v.pinning.Unlock()
 	floor, err := v.reader.Floor() // another process may have raised it
-	if err != nil {
-		return 0, err
-	}
-	if time.Since(v.pinnedAt) > latestFor || floor.Version > v.newest {
-		s, err := v.reader.PinOrFloor(ctx)
-		if err != nil {
-			return 0, err
+	for err == nil {
+		if last := v.pinned.Load(); last != nil && time.Since(last.at) <= latestFor && last.version >= floor.Version {
+			return last.version, nil
 		}
-		v.newest = v.adopt(s).Root().Version
-		v.pinnedAt = time.Now()
+		_, err, _ = v.pinning.Do("", func() (any, error) {
+			s, err := v.reader.PinOrFloor(ctx)
+			if err == nil {
+				v.pinned.Store(&pinned{v.adopt(s).Root().Version, time.Now()})
+			}
+			return nil, err
+		})
 	}
-	return v.newest, nil
+	return 0, err
 }
 
 func (v *versions) open(ctx context.Context, version uint64) (*session.Session, error) {
