@@ -117,4 +117,7 @@ func TestTheRsyncPageWorksAsWritten(t *testing.T) {
 
 	s.wantExit(75, "image.iso", "HEARTBEAT=/lastsync PATH=$W/racing:$PATH sh follow")
 	s.want("5", "HEARTBEAT=/image.iso PATH=$W/racing:$PATH sh follow")
+
+	s.sh(`echo '*.iso' >tree/.slipwaypartial; sed -i "s#{ rsync #&--exclude '*.iso' %s #" follow`, textOf("following-rsync.md", "for the rest and `(.*?)`"))
+	s.want("*.iso", "sh follow >&2; slipway cat .slipwaypartial")
 }

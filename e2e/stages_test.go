@@ -120,6 +120,9 @@ func TestTheReleaseDayPageWorksAsWritten(t *testing.T) {
 	s.want("3", "slipway publish --from-stage f43 --id release-43; slipway stage")
 	s.sh("%s", m.update)
 	m.wantInstall(s, 2)
+
+	s.sh("slipway checkout 43; cp 43/noarch/demo-2-1.noarch.rpm 43/fix-1-1.noarch.rpm; createrepo_c 43")
+	s.want("4", "SLIPWAY_PRUNE= "+textOf("release-day.md", "publish fixes .* with `(.*?)`"))
 }
 
 // wantStageToRemain runs a publish that waits in vain for mirrors.

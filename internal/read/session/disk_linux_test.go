@@ -47,6 +47,20 @@ func TestTheCacheNeverCostsTheFloorItsRoom(t *testing.T) {
 	}
 	repo.Publish(files{"news": "1"})
 	pin(t, r, 2)
+
+	// With no cache left to give up, a mount stays at its floor, and can still open the versions below.
+	repo.Publish(files{"news": "2"})
+	repo.Publish(files{"news": "3"})
+	pin(t, r, 4)
+	_, _ = io.Copy(filler, must(os.Open("/dev/zero")))
+	repo.Publish(files{"news": "4"})
+	if _, err := r.Pin(t.Context()); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("a pin gives %v", err)
+	}
+	for want, s := range map[string]*Session{"3": must(r.PinOrFloor(t.Context())), "2": must(r.At(t.Context(), 3))} {
+		defer s.Close()
+		wantFile(t, s, "news", want)
+	}
 }
 
 // caseFoldingDisk returns a folder on exFAT.

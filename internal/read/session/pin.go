@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,16 +83,19 @@ func (r *Reader) pinOffered(ctx context.Context, want goal, expected []string) (
 	})
 }
 
-// PinOrFloor is Pin for a caller that must go on while the servers are behind the floor.
+// PinOrFloor is Pin for a caller that must go on while the servers are behind the floor, or there is no room to raise it.
 // It then opens the floor's version, most of which they have.
 func (r *Reader) PinOrFloor(ctx context.Context) (*Session, error) {
 	s, err := r.Pin(ctx)
-	if !someBehind(err) {
+	if !someBehind(err) && !isFull(err) {
 		return s, err
 	}
-	floor, err := r.floor.highest()
-	if err != nil {
-		return nil, err
+	floor, floorErr := r.floor.highest()
+	if floor.Version == 0 {
+		return nil, cmp.Or(floorErr, err)
+	}
+	if isFull(err) {
+		r.opts.Logger.Warn("there is no room to save a newer version's root, so this stays at its version", "version", floor.Version, "error", err)
 	}
 	return r.At(ctx, floor.Version)
 }

@@ -188,12 +188,18 @@ func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot,
 // On a full disk it takes the cache's room.
 func (r *Reader) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
 	floor, err := r.saveRoot(root)
-	full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-	if full && r.cache.Empty() == nil {
-		return r.saveRoot(root)
+	if isFull(err) && r.cache.Empty() == nil {
+		floor, err = r.saveRoot(root)
+	}
+	if isFull(err) { // a root below the floor is saved only for when no server has it
+		if known, _ := r.floor.highest(); known.Version > root.Version {
+			return known, nil
+		}
 	}
 	return floor, err
 }
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func (r *Reader) saveRoot(root trust.SignedRoot) (trust.SignedRoot, error) {
 	if err := r.state.saveKeys(); err != nil {

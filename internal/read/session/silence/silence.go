@@ -19,6 +19,9 @@ import (
 // ErrTimedOut is the cause with which a wait ends when its clock runs out.
 var ErrTimedOut = errors.New("timed out")
 
+// tick is how often a wait looks at its clock. A gap of more than two is time in which this process didn't run.
+const tick = 500 * time.Millisecond
+
 // Transport notes when any server last sent part of an answer. A refusal is none.
 type Transport struct {
 	http.RoundTripper
@@ -73,7 +76,7 @@ func (b notedBody) Read(p []byte) (int, error) {
 
 // Clock is the one clock of a read: how long it has waited with no byte from anyone.
 // It travels in the context, so the read's lookups, fetches and searches for a server all
-// draw on it. It stands still while none of those waits, and while it is paused.
+// draw on it. It stands still while none of those waits, while it is paused, and while the process is suspended.
 type Clock struct {
 	Limit time.Duration
 	last  *Transport
@@ -114,7 +117,7 @@ func (c *Clock) update(waits, pauses int) time.Duration {
 	if c.paused > 0 {
 		c.length = 0
 	} else if c.waiting > 0 {
-		c.length += now.Sub(c.updated)
+		c.length += min(now.Sub(c.updated), 2*tick)
 	}
 	c.updated = now
 	c.waiting += waits
@@ -138,7 +141,7 @@ func (c *Clock) Wait(ctx context.Context) (_ context.Context, done func()) {
 	left := c.update(+1, 0)
 	go func() {
 		for ; left > 0; left = c.update(0, 0) {
-			if !delay.For(ctx, left) {
+			if !delay.For(ctx, min(left, tick)) {
 				return
 			}
 		}
