@@ -17,7 +17,7 @@ func backedUpAndLost(t *testing.T) *disaster {
 func TestARecoveryTakesNoClosedFileOfABackupForDamage(t *testing.T) {
 	d := backedUpAndLost(t)
 	node := d.origin.Nodes[0]
-	command := fmt.Sprintf("slipway recover --data %s --config %s --backup saved --without damaged-files", node.Dir, node.ConfigFile)
+	command := fmt.Sprintf("slipway recover --watch 0 --data %s --config %s --backup saved --without damaged-files", node.Dir, node.ConfigFile)
 	if os.Geteuid() == 0 {
 		command = "setpriv --bounding-set=-dac_override,-dac_read_search --inh-caps=-all " + command
 	}

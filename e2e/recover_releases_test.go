@@ -25,7 +25,7 @@ func TestRecoverWhatEarlierReleasesStored(t *testing.T) {
 						flags += " --without two" // a second mirror, which is gone
 					}
 				}
-				said := a.sh("slipway recover --config origin-0.toml --data origin --repo repo.toml %s", flags)
+				said := a.sh("slipway recover --watch 0 --config origin-0.toml --data origin --repo repo.toml %s", flags)
 				keepsIDs := from == "origin" || release >= "0.5.0"
 				if strings.Contains(said, "Don't run their jobs again") && from == "origin" || !keepsIDs && !strings.Contains(said, "Don't run their jobs again") {
 					t.Errorf("it said:\n%s", said)

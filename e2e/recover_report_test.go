@@ -30,7 +30,7 @@ func TestTheRerunOfAnInterruptedRecoveryNamesItsLosses(t *testing.T) {
 	d.recover(false, "run the recovery again", "--up-to 1 --repo elsewhere.toml")
 	d.sh("mv elsewhere.toml %s", d.origin.RepoFile)
 	d.recover(true, lostTag, "--up-to 1")
-	if out := d.sh("slipway recover --data %s --config %s", node.Dir, node.ConfigFile); strings.Contains(out, lostTag) {
+	if out := d.sh("slipway recover --watch 0 --data %s --config %s", node.Dir, node.ConfigFile); strings.Contains(out, lostTag) {
 		t.Errorf("a later recovery says:\n%s", out)
 	}
 }

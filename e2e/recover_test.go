@@ -18,7 +18,7 @@ func TestRecoveryHidesNoVersionAndCostsNoWorkingCopyItsFiles(t *testing.T) {
 	node.Start()
 	s.sh("echo 2 >tree/index; echo 2 >tree/lost; slipway publish tree; slipway checkout reader; cp -a tree wanted")
 	node.Stop()
-	s.sh("rm -r %s; mv backup %[1]s; slipway recover --data %[1]s --config %s --root-key %s --without acknowledged-versions", node.Dir, node.ConfigFile, s.origin.RootKey)
+	s.sh("rm -r %s; mv backup %[1]s; slipway recover --watch 0 --data %[1]s --config %s --root-key %s --without acknowledged-versions", node.Dir, node.ConfigFile, s.origin.RootKey)
 	node.Start()
 
 	if got := s.sh("slipway log | cut -d' ' -f1"); got != "1000000001\n1" {
@@ -57,7 +57,7 @@ func TestRecoveryTakesLaterVersionsFromAMirror(t *testing.T) {
 	recoverOn := func(disk, flags string) string {
 		node.Stop()
 		defer node.Start()
-		return s.sh("rm -r %s; cp -a %s %[1]s; slipway recover --data %[1]s --config %[3]s --mirror http://%[4]s %[5]s",
+		return s.sh("rm -r %s; cp -a %s %[1]s; slipway recover --watch 0 --data %[1]s --config %[3]s --mirror http://%[4]s %[5]s",
 			node.Dir, disk, node.ConfigFile, mirror, flags)
 	}
 	wantIndexes := func(want string, versions ...string) {

@@ -152,7 +152,8 @@ func TestATakedownOutlastsARecoveryUnlessItIsDropped(t *testing.T) {
 			withoutOrders := d.front(func(r *http.Request) bool { return r.URL.Path == "/takedowns" })
 			d.recover(false, "add --without "+withoutOrders, "--mirror "+withoutOrders)
 			// This run takes the order, and then refuses. It must not have erased the last copy.
-			d.recover(false, "all of version 2", "--mirror "+d.front(func(r *http.Request) bool { return r.URL.Path == "/objects" }))
+			withoutObjects := d.front(func(r *http.Request) bool { return r.URL.Path == "/objects" })
+			d.recover(false, "all of version 2", fmt.Sprintf("--mirror %s --without %[1]s", withoutObjects))
 			d.recover(false, "--keep-takedown", "--stolen --up-to 1 --mirror http://"+d.mirror)
 			d.recover(true, "", fmt.Sprintf("--mirror http://%s %s", d.mirror, test.flags))
 			d.wantServed(test.served, "1000000001/file")
@@ -270,6 +271,7 @@ func TestTheUpToThatARecoveryAdvisesIsAccepted(t *testing.T) {
 		proxy.ServeHTTP(w, r)
 	}))
 	defer rootsOnly.Close()
-	d.recover(false, "give it up with --up-to 1", "--mirror "+rootsOnly.URL)
+	d.recover(false, "add --without "+rootsOnly.URL, "--mirror "+rootsOnly.URL)
+	d.recover(false, "give it up with --up-to 1", fmt.Sprintf("--mirror %s --without %[1]s", rootsOnly.URL))
 	d.recover(true, "content of version 1", "--up-to 1 --mirror "+rootsOnly.URL)
 }

@@ -123,7 +123,7 @@ func TestRecoveryKeepsTagsOrNamesThem(t *testing.T) {
 		t.Run(source, func(t *testing.T) {
 			s := newTaggedSite(t, 1)
 			node := s.origin.Nodes[0]
-			command := fmt.Sprintf("slipway recover --data %s --config %s ", node.Dir, node.ConfigFile)
+			command := fmt.Sprintf("slipway recover --watch 0 --data %s --config %s ", node.Dir, node.ConfigFile)
 			switch source {
 			case "a backup":
 				s.sh("slipway backup backup")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httputil"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/origin/dropped"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
@@ -334,5 +336,33 @@ func TestAMirrorGivesBackAFileThatTheRecoveryLeftOutOfAVersion(t *testing.T) {
 		s.comeBack(m)
 		s.landAll()
 		s.wantHead(s.tree, "a", "large")
+	})
+}
+
+func TestARecoveryAsksAboutAMirrorThatAnnouncesAVersionAndGivesNoObjects(t *testing.T) {
+	simulateLoss(t, func(s *lossSite) {
+		m, node := s.missOne().start(s.t), s.Nodes[0]
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(m.url)))
+		proxy.Transport = http.DefaultClient.Transport
+		spent := newServer(s.t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, wire.PathObjects) {
+				http.Error(w, "this month's traffic is spent", http.StatusServiceUnavailable)
+				return
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		m.address.Store(new(url.URL))
+		node.Wipe()
+		source := must(backup.Open(s.backup, logTo(s.t)))
+		defer source.Close()
+		for _, without := range [][]string{{plan.SilentMirrors}, {plan.SilentMirrors, plan.DamagedFiles}} {
+			_, err := recovery.Options{
+				ConfigFile: node.ConfigFile, DataDir: node.Dir, RootKeyFile: s.RootKey, Mirrors: []string{spent.URL},
+				Sources: []recovery.Source{source}, Choices: plan.Choices{Without: without}, Logger: logTo(s.t),
+			}.Run(s.t.Context())
+			if err == nil || !strings.Contains(err.Error(), "--without "+spent.URL) {
+				s.t.Errorf("without %s: %v", without, err)
+			}
+		}
 	})
 }

@@ -1,12 +1,14 @@
 package origin_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -163,4 +166,29 @@ func TestARecoveryListsNoRevokedMirror(t *testing.T) {
 			t.Errorf("the record has the revocations %q", revoked)
 		}
 	})
+}
+
+func TestARevocationThatNeverLandedOnlySuspendsItsKeyAtARecovery(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{Nodes: 1})
+	ctx, node := t.Context(), c.Nodes[0]
+	job := c.Grant(credential.Publisher, "job")
+	c.Publish(files{"f": "one"})
+	// A pipe in place of the notes holds the command just before it asks.
+	check(t, syscall.Mkfifo(c.AdminKey+".notes", 0o600))
+	revoking, giveUp := context.WithCancel(ctx)
+	failed := make(chan error)
+	go func() { failed <- c.Admin.Revoke(revoking, "job") }()
+	pipe := testrepo.Must(os.OpenFile(c.AdminKey+".notes", os.O_WRONLY, 0))
+	node.Stop()
+	giveUp()
+	check(t, pipe.Close())
+	wantError(t, <-failed, nil)
+
+	if said := testrepo.Must(recoveryOf(c, node).Run(ctx)).Text(); !strings.Contains(said, `no answer: ["job"]`) {
+		t.Errorf("it said %q", said)
+	}
+	node.Start()
+	testrepo.Must(c.Admin.Resume(ctx, []string{"job"}))
+	testrepo.Must(c.Client(job).Begin(ctx))
 }

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/http/httptest"
@@ -10,13 +11,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/operate/backup"
 	"github.com/harborline/slipway/internal/operate/recovery"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-func TestARecoveryRefusesOnlyAHeartbeatThatNoServerHad(t *testing.T) {
-	simulate(t, 3, func(t *testing.T, c *cluster) {
+func TestARecoveryRefusesOnlyAHeartbeatThatNoServerHad(t *testing.T) { testWatch(t, 3) }
+
+// The node that it replaces may run on under the same address, at a site that only the mirrors reach.
+func TestARecoveryOnAnEmptyFolderWatchesForAOneNodeOrigin(t *testing.T) { testWatch(t, 1) }
+
+func testWatch(t *testing.T, nodes int) {
+	simulate(t, nodes, func(t *testing.T, c *cluster) {
 		version := c.Publish(files{"f": "one"})
 		announce := func() string {
 			time.Sleep(time.Minute)
@@ -30,7 +37,7 @@ func TestARecoveryRefusesOnlyAHeartbeatThatNoServerHad(t *testing.T) {
 		reply.Header.Del("Content-Length")
 		var began time.Time
 		hearsAfter := func(name string, wait time.Duration) string {
-			return newStandIn(t, c, name, c.Nodes[1], answering(wire.PathWatch, func(w http.ResponseWriter, _ *http.Request) {
+			return newStandIn(t, c, name, c.Nodes[nodes/2], answering(wire.PathWatch, func(w http.ResponseWriter, _ *http.Request) {
 				body := later
 				if time.Since(began) < wait {
 					body = earlier
@@ -40,10 +47,21 @@ func TestARecoveryRefusesOnlyAHeartbeatThatNoServerHad(t *testing.T) {
 			})).url
 		}
 		mirrors := []string{hearsAfter("late", time.Minute), hearsAfter("current", 0)}
+		saved, quiet := t.TempDir(), slog.New(slog.DiscardHandler)
+		folder := c.Nodes[0].Dir
+		if nodes == 1 {
+			folder = t.TempDir()
+			testrepo.Must(backup.Update(t.Context(), saved, backup.Options{Repo: c.Repo, Origin: c.Client(c.AdminKey), Timeout: time.Minute, Logger: quiet}))
+		}
 		stopAll(c, version)
 		run := func(mirrors []string) error {
 			options := recoveryOf(c, c.Nodes[0])
-			options.Watch, options.Mirrors = recovery.DefaultWatch, mirrors
+			options.Watch, options.Mirrors, options.DataDir = recovery.DefaultWatch, mirrors, folder
+			if nodes == 1 {
+				source := testrepo.Must(backup.Open(saved, quiet))
+				defer source.Close()
+				options.Sources = []recovery.Source{source}
+			}
 			options.Without = append(append(options.Without, mirrors...), "silent-mirrors", "late", "current")
 			began = time.Now()
 			_, err := options.Run(t.Context())

@@ -231,13 +231,16 @@ func TestAVersionWhoseNumberTheRecoveryHasReturns(t *testing.T) {
 		for _, n := range others {
 			n.Stop()
 		}
-		if done := testrepo.Must(recoveryOf(c, leader).Run(t.Context())); done.Renumbered != 2 {
-			t.Fatalf("the leader's log had no uncommitted version: %+v", done)
+		if done := testrepo.Must(recoveryOf(c, leader).Run(t.Context())); len(done.Unproven) != 1 || done.From != 1 {
+			t.Fatalf("the leader's uncommitted version wasn't left out: %+v", done)
+		}
+		if tars := dropped.Tars(leader.Dir); len(tars) != 1 || !bytes.Contains(testrepo.Must(os.ReadFile(tars[0])), []byte("uncommitted")) {
+			t.Errorf("it saved %q", tars)
 		}
 		meet(leader, others[0])
 		_, err = admin.AwaitFleet(t.Context(), c.Repo, admin.Goal{Version: 2}, time.Second)
 		wantError(t, err, fail.ErrExpired)
-		wantReturned(t, c, leader, "returned-2", files{"fix": "acknowledged", "g": "uncommitted"})
+		wantReturned(t, c, leader, "returned-2", files{"fix": "acknowledged", "g": ""})
 	})
 }
 

@@ -64,17 +64,20 @@ func (a *Admin) Grant(ctx context.Context, role credential.Role, name string, li
 }
 
 func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {
+	var ended []string
 	if a.key.Role == credential.Admin {
 		suspended, err := a.Suspended(ctx)
 		if err != nil {
 			return err
 		}
 		if replaced := grantOf(grant.Name, suspended, nil).Key; replaced != "" && checkpoint.HashKey(replaced) != checkpoint.HashKey(grant.Key) {
-			a.noteRevoked(replaced)
+			ended = []string{replaced}
 		}
 	}
-	_, err := control.AddGrant2.Do(ctx, a.origin, grant)
-	return err
+	return a.noteRevoking(ended, func() error {
+		_, err := control.AddGrant2.Do(ctx, a.origin, grant)
+		return err
+	})
 }
 
 // GrantAgain finishes a grant with no limits that was interrupted after its file was
@@ -108,10 +111,11 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 	if present.Key != "" {
 		keys = append(keys, present.Key)
 	}
-	a.noteRevoked(keys...) // first, since a revocation may land without an answer
-	if err := a.countersign(ctx, revocationsOf(keys)...); err != nil {
+	return a.noteRevoking(keys, func() error {
+		if err := a.countersign(ctx, revocationsOf(keys)...); err != nil {
+			return err
+		}
+		_, err := control.RevokeKey.Do(ctx, a.origin, present)
 		return err
-	}
-	_, err = control.RevokeKey.Do(ctx, a.origin, present)
-	return err
+	})
 }

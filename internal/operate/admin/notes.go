@@ -28,6 +28,8 @@ type Notes struct {
 	Orders  []trust.Order    `json:"orders"`
 	Revoked []string         `json:"revoked,omitempty"` // keys, or their hashes
 	Tags    []checkpoint.Tag `json:"tags,omitempty"`
+	// Revoking are the keys whose revocation was asked for, and never confirmed.
+	Revoking []string `json:"revoking,omitempty"`
 }
 
 const (
@@ -80,19 +82,27 @@ func (a *Admin) HasNoted(order trust.Order) bool {
 	return slices.ContainsFunc(notes.Orders, func(noted trust.Order) bool { return noted.File == order.File && !noted.Lifted })
 }
 
-// noteRevoked notes nothing for a registrar, since a recovery looks only beside the admin's key.
-func (a *Admin) noteRevoked(keys ...string) {
+// noteRevoking notes keys around a call that revokes them, since that may land without an answer.
+// It notes nothing for a registrar, since a recovery looks only beside the admin's key.
+func (a *Admin) noteRevoking(keys []string, revoke func() error) error {
 	if len(keys) == 0 || a.key.Role != credential.Admin {
-		return
+		return revoke()
+	}
+	others := func(noted []string) []string {
+		return slices.DeleteFunc(noted, func(key string) bool { return slices.Contains(keys, key) })
 	}
 	a.note(func(notes *Notes) error {
-		for _, key := range keys {
-			if !slices.Contains(notes.Revoked, key) {
-				notes.Revoked = append(notes.Revoked, key)
-			}
-		}
+		notes.Revoking = append(others(notes.Revoking), keys...)
 		return nil
 	})
+	if err := revoke(); err != nil {
+		return err
+	}
+	a.note(func(notes *Notes) error {
+		notes.Revoking, notes.Revoked = others(notes.Revoking), append(others(notes.Revoked), keys...)
+		return nil
+	})
+	return nil
 }
 
 // NoteTag notes a tag that the admin's key has just made or deleted, and does nothing for any other key.

@@ -135,6 +135,7 @@ func (r *run) fetch(ctx context.Context, e plan.Evidence, trees *salvage) (plan.
 		if len(tried) == before {
 			return p, nil
 		}
+		r.servers.markUnheard(e.Servers, trees.unheard)
 		for _, root := range p.Kept {
 			if _, incomplete := e.Incomplete[root.Tree]; incomplete && r.servers.hasExpired(ctx, root.Version) {
 				e.Expired = append(e.Expired, root.Version)

@@ -88,7 +88,7 @@ func (p *pruner) entry(ctx context.Context, path string, e manifest.Entry) (mani
 
 // assess returns how much could be kept of one of a plan's trees, which isn't whole.
 func (s *salvage) assess(ctx context.Context, p plan.Plan, tree object.ID, cause error) (plan.Damage, error) {
-	damage := plan.Damage{Err: cause, WasWhole: s.sealed(tree), Unanswered: s.unanswered}
+	damage := plan.Damage{Err: cause, WasWhole: s.sealed(tree)}
 	stages := p.Unmirrored.Stages.Open
 	staged := slices.IndexFunc(stages, func(s state.Stage) bool { return s.Tree == tree })
 	if s.lacked[tree] || (staged < 0 && tree != p.Content.Tree) {

@@ -59,7 +59,7 @@ func (r *replay) Restore(index uint64, snapshot []byte) (err error) {
 
 // readLog returns what a log comes to at each point where a recovery may leave it.
 func readLog(first *trust.Chain, best consensus.Log, choice consensus.Choice) (plan.Log, error) {
-	log := plan.Log{Elected: choice.Elected, Sole: choice.Sole, Complete: choice.Complete, Cut: choice.Cut}
+	log := plan.Log{Elected: choice.Elected, Sole: choice.Sole, Complete: choice.Complete, Overrulable: choice.Overrulable, Cut: choice.Cut}
 	r := newReplay(first, math.MaxUint64)
 	note := func(mayEnd bool) error {
 		if log.Committed.Chain != nil && !mayEnd {

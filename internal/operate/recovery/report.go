@@ -30,6 +30,8 @@ type Report struct {
 	// Renumbered, unless 0, is the first of the versions up to From that nothing showed
 	// to be committed. Their changes are kept, but not their numbers.
 	Renumbered uint64 `json:"renumbered,omitempty"`
+	// Unproven describes the versions after From that may have been acknowledged or refused. The first export has their changes.
+	Unproven []string `json:"unproven,omitempty"`
 	// Forked, unless 0, is the first number known to have two different contents.
 	Forked uint64 `json:"forked,omitempty"`
 	// Parted, unless 0, is an earlier one at which the two histories may have parted.
@@ -76,6 +78,8 @@ type Report struct {
 	ByName int `json:"by_name"`
 	// MaybeRevoked are suspended keys that a doubted checkpoint calls revoked.
 	MaybeRevoked []string `json:"maybe_revoked,omitempty"`
+	// HalfRevoked are suspended too. The admin asked for their revocation, and got no answer.
+	HalfRevoked []string `json:"half_revoked,omitempty"`
 	// KeysBehind says that the newest versions came with no checkpoint, so keys from that time are unknown.
 	KeysBehind bool `json:"keys_behind,omitempty"`
 
@@ -101,6 +105,9 @@ func (r *run) describe(p plan.Plan, lostFiles []string, head uint64) Report {
 		if !slices.Contains(p.Unreadable, root.Version) {
 			report.Adopted++
 		}
+	}
+	for _, root := range p.Unproven {
+		report.Unproven = append(report.Unproven, fmt.Sprintf("version %d by %q", root.Version, root.Publisher))
 	}
 	for _, export := range p.Exports {
 		report.Exports = append(report.Exports, r.exportFile(export))
@@ -136,7 +143,7 @@ func (r *run) describe(p plan.Plan, lostFiles []string, head uint64) Report {
 	}
 	report.InForce, report.Suspended, report.Revoked = keys[checkpoint.InForce], keys[checkpoint.Suspended], keys[checkpoint.Revoked]+keys[checkpoint.Expired]
 	report.ByName = report.Suspended - len(p.Resumable)
-	report.KeysBehind, report.MaybeRevoked = p.GrantsBehind, p.MaybeRevoked
+	report.KeysBehind, report.MaybeRevoked, report.HalfRevoked = p.GrantsBehind, p.MaybeRevoked, p.HalfRevoked
 
 	for _, server := range r.servers.all() {
 		if server.answered() {
@@ -192,6 +199,7 @@ func (r Report) Text() string {
 	text.addIf(r.Suspended > r.ByName, `Then let publishers in again with "slipway grant resume --all".`)
 	text.addIf(r.ByName > 0, `A revocation may have been missed. Check the suspended keys in "slipway grants", and resume each by name.`)
 	text.addIf(len(r.MaybeRevoked) > 0, "A doubted checkpoint says that these keys were revoked: %q. If one was, or was replaced, revoke it again and don't resume it.", r.MaybeRevoked)
+	text.addIf(len(r.HalfRevoked) > 0, "The admin began to revoke these keys, and got no answer: %q. Revoke each again, or resume it by name.", r.HalfRevoked)
 	text.addIf(len(r.Stages) > 0, `No stage spreads or lands until you have checked it with "slipway stage show", and run "slipway stage resume".`)
 	return strings.Join(text, "\n")
 }
@@ -206,6 +214,7 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(len(r.LostTags) > 0, "These tags could not be kept, and their names can't be used again: %s.", strings.Join(r.LostTags, ", "))
 	text.addIf(len(r.DisputedTags) > 0, "These tags are in force again, since a thief may have deleted them; if you did, run \"slipway tag --delete NAME\": %s.", strings.Join(r.DisputedTags, ", "))
 	text.addIf(r.Renumbered > 0, "Nothing showed that the versions from %d on were committed: their changes are kept, but their numbers have expired.", r.Renumbered)
+	text.addIf(len(r.Unproven) > 0, "Nothing showed that these were committed, and the lost nodes may have refused them, so the new head lacks them: %s. Ask their publishers.", strings.Join(r.Unproven, ", "))
 	text.addIf(r.Forked > 0, "Version %d was published twice, with different contents. The new head has one history, and the numbers of both are withdrawn.", r.Forked)
 	text.addIf(r.Parted > 0, "The two may have parted as early as version %d, so the numbers are withdrawn from there on.", r.Parted)
 	for _, file := range r.Exports {

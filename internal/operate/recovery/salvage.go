@@ -39,13 +39,13 @@ type salvage struct {
 	store *store.Store
 	pool  *fetch.Pool
 
-	sources     int
+	sources     []fetch.Source
 	withdrawn   func(manifest.Ref) bool
 	banned      map[object.ID]bool        // files whose last order is in force
 	republished map[object.ID][]object.ID // for plan.Evidence
 	filled      map[object.ID]bool        // nodes beneath which all has been asked for
 	lacked      map[object.ID]bool        // objects that no source gave
-	unanswered  bool                      // some source didn't say whether it has one of those
+	unheard     map[string]error          // by their names, the sources that didn't say whether they have one of those
 	damaged     map[object.ID]bool        // whether a filled node has any of those beneath it, once that is worked out
 	holed       []refs.Ref                // trees that can't be sealed until the orders are in force
 }
@@ -54,7 +54,7 @@ func newSalvage(objects *store.Store, sources []fetch.Source, log *slog.Logger) 
 	pool := fetch.NewPool(fetch.PoolOptions{Logger: log})
 	pool.SetSources(sources)
 	return &salvage{
-		store: objects, pool: pool, sources: len(sources), filled: map[object.ID]bool{}, lacked: map[object.ID]bool{}, damaged: map[object.ID]bool{},
+		store: objects, pool: pool, sources: sources, unheard: map[string]error{}, filled: map[object.ID]bool{}, lacked: map[object.ID]bool{}, damaged: map[object.ID]bool{},
 		banned: map[object.ID]bool{}, republished: map[object.ID][]object.ID{},
 	}
 }
@@ -207,7 +207,7 @@ func (s *salvage) fetchAbsent(ctx context.Context, ids []object.ID) error {
 		return err
 	}
 	wanted := slices.DeleteFunc(absent, func(id object.ID) bool { return s.lacked[id] })
-	for tries := 1; len(wanted) > 0 && s.sources > 0; tries++ {
+	for tries := 1; len(wanted) > 0 && len(s.sources) > 0; tries++ {
 		writer := s.store.NewWriter()
 		failure := s.pool.Fetch(ctx, wanted, writer.Put)
 		if err := cmp.Or(ctx.Err(), writer.Flush()); err != nil {
@@ -225,9 +225,9 @@ func (s *salvage) fetchAbsent(ctx context.Context, ids []object.ID) error {
 		}
 		wanted = left
 		incomplete, _ := errors.AsType[*fetch.IncompleteError](failure)
-		allRefused := incomplete != nil && incomplete.Refusals >= s.sources
+		allRefused := incomplete != nil && incomplete.Refusals >= len(s.sources)
 		if tries == salvageTries || (tries > 0 && allRefused) {
-			s.unanswered = s.unanswered || !allRefused
+			s.noteUnheard(incomplete, failure)
 			break
 		}
 		delay.For(ctx, time.Duration(tries)*salvagePause)
@@ -237,6 +237,14 @@ func (s *salvage) fetchAbsent(ctx context.Context, ids []object.ID) error {
 		s.lacked[id] = true
 	}
 	return nil
+}
+
+func (s *salvage) noteUnheard(incomplete *fetch.IncompleteError, failure error) {
+	for _, source := range s.sources {
+		if name := source.String(); incomplete == nil || !slices.Contains(incomplete.FullRefusers, name) {
+			s.unheard[name] = fmt.Errorf("it didn't say whether it has the files that nobody else gave: %w", failure)
+		}
+	}
 }
 
 // absent returns, once each, the objects of which the store has no sound copy.

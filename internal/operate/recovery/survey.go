@@ -430,13 +430,25 @@ func (s *survey) sources(local []Source) (sources []fetch.Source) {
 	servers := s.all()
 	slices.SortStableFunc(servers, func(a, b *server) int { return cmp.Compare(b.news.Whole, a.news.Whole) })
 	for _, server := range servers {
-		switch {
-		case !server.answered():
-		case server.log != nil: // so it takes this node for a member
-			sources = append(sources, s.nodes.reader(server.address))
-		default:
-			sources = append(sources, server.Client)
+		if server.answered() {
+			sources = append(sources, s.sourceOf(server))
 		}
 	}
 	return sources
+}
+
+func (s *survey) sourceOf(server *server) fetch.Source {
+	if server.log != nil { // so it takes this node for a member
+		return s.nodes.reader(server.address)
+	}
+	return server.Client
+}
+
+// markUnheard adds to a report the failures of servers as sources. Only a refusal shows that one lacks an object.
+func (s *survey) markUnheard(report []plan.Server, failures map[string]error) {
+	for _, server := range s.all() {
+		if i := slices.IndexFunc(report, func(r plan.Server) bool { return r.Name == server.name() }); i >= 0 && server.answered() {
+			report[i].Err = cmp.Or(report[i].Err, failures[s.sourceOf(server).String()])
+		}
+	}
 }

@@ -24,11 +24,12 @@ const (
 	lastLooks = 3 * lookEvery
 )
 
-// mayLeaveMajority reports whether the nodes that gave no log could go on by themselves.
+// mayLeaveMajority reports whether the nodes that gave no log could go on by themselves. A node may run elsewhere
+// under this one's own address too, though only a mirror could show that.
 func (r *run) mayLeaveMajority() bool {
 	_, choice := r.old.Choose(r.folder.Log)
 	return !choice.Complete && slices.ContainsFunc(r.servers.originNodes(), func(node *server) bool {
-		return node.log == nil && node.address != r.servers.self
+		return node.log == nil && (node.address != r.servers.self || len(r.servers.heardMirrors()) > 0)
 	})
 }
 

@@ -103,6 +103,8 @@ type Choice struct {
 	// Complete says that none of that majority is known to be a copy either. The chosen log
 	// then has every entry that was ever committed, unless disks were rolled back unnoticed.
 	Complete bool
+	// Overrulable says that the other nodes may have elected a leader without its last entries, and refused their requests.
+	Overrulable bool
 	// Cut says that the chosen log has lost its later entries to damage.
 	Cut bool
 	// LeftBehind are all the other nodes that any log or the config names.
@@ -197,17 +199,20 @@ func choose(logs []Log, cluster string) (best Log, _ Choice) {
 		missing := slices.DeleteFunc(slices.Clone(voters), func(id uint64) bool { return sound[id] })
 		return 2*len(missing) < len(voters)
 	}
-	return best, Choice{Commit: max(best.image.Commit, best.sharedEnd(logs)), Elected: majorityOf(best.Voters) && majorityOf(best.committed.Voters)}
+	choice := Choice{Commit: max(best.image.Commit, best.sharedEnd(logs, false)), Elected: majorityOf(best.Voters) && majorityOf(best.committed.Voters)}
+	choice.Overrulable = !choice.Elected && best.sharedEnd(logs, true) < best.image.Position().LastIndex
+	return best, choice
 }
 
 // sharedEnd returns the last of l's entries that a majority had stored while its term lasted, or 0.
-// That committed it, however old the logs are.
-func (l Log) sharedEnd(logs []Log) uint64 {
-	term := l.image.Position().LastTerm
+// That committed it, however old the logs are. withLeader takes it that the term's leader had stored all that it sent.
+func (l Log) sharedEnd(logs []Log, withLeader bool) uint64 {
+	last := l.image.Position()
 	stored := map[uint64]uint64{}
 	for _, log := range logs {
-		if at := log.image.Position(); log.Cluster == l.Cluster && !log.damaged && !log.image.Taint.Forked && at.Term == term && at.LastTerm == term {
+		if at := log.image.Position(); log.Cluster == l.Cluster && !log.damaged && !log.image.Taint.Forked && at.Term == last.LastTerm && at.LastTerm == last.LastTerm {
 			stored[log.Node] = max(stored[log.Node], at.LastIndex)
+			withLeader = withLeader && at.Vote != log.Node // or this may be the leader's
 		}
 	}
 	if len(l.Voters) < 2 || !slices.Equal(l.Voters, l.committed.Voters) {
@@ -217,7 +222,9 @@ func (l Log) sharedEnd(logs []Log) uint64 {
 	for _, id := range l.Voters {
 		ends = append(ends, stored[id])
 	}
-	slices.Sort(ends)
+	if slices.Sort(ends); withLeader {
+		ends = append(ends[1:], last.LastIndex)
+	}
 	return ends[(len(ends)-1)/2]
 }
 

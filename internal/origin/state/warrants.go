@@ -78,9 +78,14 @@ func (s *State) WarrantedCommands(found *checkpoint.Checkpoint, admin ed25519.Pu
 		return nil
 	}
 	by := credential.Identity{Role: credential.Admin, Name: recoverer}
+	contents, _ := found.Contents()          // or it has none
+	revoked := map[checkpoint.KeyHash]bool{} // a warrant is stored first, so its revocation may have failed
+	for _, g := range contents.Grants {
+		revoked[g.Key] = g.State == checkpoint.Revoked
+	}
 	for _, g := range s.allGrants() {
 		w, has := found.Warrant(checkpoint.RevocationSubject(g.Key))
-		if has && g.State != checkpoint.Revoked && (w.IsBy(admin) || roleOf(g) == credential.Mirror && s.isByRegistrar(w)) {
+		if has && revoked[g.Key] && g.State != checkpoint.Revoked && (w.IsBy(admin) || roleOf(g) == credential.Mirror && s.isByRegistrar(w)) {
 			commands = append(commands, Command{By: by, LateGrant: &LateGrant{fromCheckpoint(g), checkpoint.Revoked, &w}})
 		}
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // plan brings the log to a session's version. That costs what has changed, while versions
-// rise with no recovery, the exclusions are the same and a server has the last version. Otherwise it compares everything.
+// rise with no recovery, no time is ahead, the exclusions are the same and a server has the last version. Otherwise it compares everything.
 func (e *Export) plan(ctx context.Context, s *session.Session) error {
 	last := e.state.Head
 	next := last
@@ -53,7 +53,7 @@ func (e *Export) plan(ctx context.Context, s *session.Session) error {
 	}
 
 	next.Seq++
-	if sameView {
+	if sameView && !last.Ahead {
 		err := e.logDiff(ctx, s, next)
 		if incomplete, ok := errors.AsType[*fetch.IncompleteError](err); !ok || incomplete.Refusals == 0 {
 			return err
@@ -163,7 +163,7 @@ func (e *Export) logComparison(ctx context.Context, s *session.Session, next hea
 		return err
 	}
 	defer listing.Close()
-	next.Compared = next.Seq
+	next.Compared, next.Ahead = next.Seq, false
 	return e.appendToLog(ctx, s, next, func(yield func(manifest.Change, error) bool) {
 		for c, err := range align(asChanges(listing.present), e.dated(version, nil, links.Times())) {
 			c.New = redate(c.Path, c.Old, c.New)
@@ -195,10 +195,8 @@ func (e *Export) risingTimes(ctx context.Context, s *session.Session, version it
 	return func(path string, was, now manifest.Entry) manifest.Entry {
 		switch {
 		case now.Kind == manifest.Absent || now.Kind == manifest.Dir || e.state.Orders.withholds(now):
-		case justRecovered && (!was.Same(now) || redatable(path, now, maxSize)):
+		case !was.Same(now), justRecovered && redatable(path, now, maxSize):
 			now.Stamp = max(now.Stamp, recoveredAt, was.Stamp+1)
-		case !was.Same(now):
-			now.Stamp = max(now.Stamp, recoveredAt)
 		case slices.Contains(e.state.Orders.Restore, now.Sum): // it may have been withheld at the recovery
 			now.Stamp = max(now.Stamp, recoveredAt, was.Stamp)
 		case root.Version < last.Version:
@@ -235,6 +233,7 @@ func (e *Export) appendToLog(ctx context.Context, s *session.Session, next head,
 			if err != nil {
 				return err
 			}
+			next.Ahead = next.Ahead || (compared && now.Kind != manifest.Dir && now.Stamp > s.Root().Stamp)
 			if unsafe {
 				unsafeLinks.add(c.Path)
 			}

@@ -123,3 +123,21 @@ func TestAFileThatIsRestoredAfterARecoveryIsLaterThanTheLostOne(t *testing.T) {
 		s.wantTime("f", first.Stamp)
 	})
 }
+
+func TestAChangeIsLaterThanTheTimeThatARecoveryGaveItsPath(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		kept := s.Publish(files{"index": "kept"})
+		for i := range 40 { // so that its time runs ahead
+			s.Publish(files{"index": fmt.Sprint("lost ", i)})
+		}
+		last := must(os.Stat(s.update() + "/index")).ModTime()
+		s.Recover(kept)
+		for _, change := range []files{{"other": ""}, {"index": "mended"}, {"index": "again"}} {
+			now := must(os.Stat(s.release(change) + "/index")).ModTime()
+			if !now.After(last) {
+				t.Errorf("after %q it is of %v, and it was of %v", change, now, last)
+			}
+			last = now
+		}
+	})
+}

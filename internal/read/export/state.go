@@ -59,6 +59,8 @@ type head struct {
 	Needed uint64 `json:"needed"`
 	// Compared is the last entry that came from comparing everything, and so may add files of any age.
 	Compared uint64 `json:"compared"`
+	// Ahead says that a recovery has left some file with a later time than the version's, which its next change must pass.
+	Ahead bool `json:"ahead,omitempty"`
 	// KeepsLostFound is false until the first comparison of a log from 0.6.0, which left a published lost+found out.
 	KeepsLostFound bool `json:"keeps_lost_found,omitempty"`
 	// Links is the last entry that changed a symlink, or 0; see [changeLog.links].

@@ -25,12 +25,15 @@ func (j *job) shortfall() *IncompleteError {
 	}
 	ids := j.Missing()
 	kind := fail.ErrUnavailable
-	var reasons, refusers []string
+	var reasons, refusers, fullRefusers []string
 	interrupted := false
 	for name, t := range j.troubles {
 		interrupted = interrupted || t.interrupted
 		if slices.ContainsFunc(ids, func(id object.ID) bool { return t.refused[id] != nil }) {
 			refusers = append(refusers, name)
+		}
+		if !slices.ContainsFunc(ids, func(id object.ID) bool { return t.refused[id] == nil }) {
+			fullRefusers = append(fullRefusers, name)
 		}
 		reason := cmp.Or(t.refused[ids[0]], t.lastErr)
 		if reason != nil {
@@ -47,13 +50,14 @@ func (j *job) shortfall() *IncompleteError {
 		reasons = append(reasons[:shown], fmt.Sprintf("and %d more", len(reasons)-shown))
 	}
 	return &IncompleteError{
-		IDs:         ids,
-		Refusals:    j.fewestRefusals(ids),
-		Refusers:    refusers,
-		Gained:      len(ids) < len(j.Wants()),
-		Interrupted: interrupted,
-		kind:        kind,
-		reasons:     cmp.Or(strings.Join(reasons, "; "), "none is known"),
+		IDs:          ids,
+		Refusals:     j.fewestRefusals(ids),
+		Refusers:     refusers,
+		FullRefusers: fullRefusers,
+		Gained:       len(ids) < len(j.Wants()),
+		Interrupted:  interrupted,
+		kind:         kind,
+		reasons:      cmp.Or(strings.Join(reasons, "; "), "none is known"),
 	}
 }
 
@@ -79,8 +83,8 @@ type IncompleteError struct {
 	// Refusals is how many sources, at the least, answered for each of them that
 	// they have no sound copy. The other sources didn't answer.
 	Refusals int
-	// Refusers names the sources that answered so for any of them.
-	Refusers []string
+	// Refusers names the sources that answered so for any of them, and FullRefusers those that did for all.
+	Refusers, FullRefusers []string
 	// Gained says that other objects did arrive.
 	Gained bool
 	// Interrupted says that a source went silent or broke off a reply, and so may yet give them.

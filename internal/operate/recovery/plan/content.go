@@ -17,7 +17,7 @@ var unknownRoot = object.Sum(nil)
 //
 // The end of a log may never have been committed, and the lost nodes may have given those numbers
 // to other content. So a version of the log keeps its number only on evidence. Without any, its
-// changes still live on in the content.
+// changes still live on in the content, unless they may have been refused. They are then exported.
 func (d *decision) chooseContent() error {
 	p := &d.plan
 	d.graph = d.witnessedAncestry()
@@ -32,6 +32,9 @@ func (d *decision) chooseContent() error {
 		p.Content = later
 		d.ancestors = d.graph.lineageOf(versionOf(later))
 	} else {
+		if d.Log.Overrulable && p.Certain > 0 && d.UpTo == 0 {
+			d.own, p.Unproven = upTo(d.own, p.Certain), d.own[len(upTo(d.own, p.Certain)):]
+		}
 		p.Content = last(upTo(d.own, d.Limit()))
 		if d.Log.Elected && d.Log.Sole {
 			p.Certain = last(d.own).Version

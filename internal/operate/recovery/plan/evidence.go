@@ -25,6 +25,8 @@ type Evidence struct {
 	Accounts  []Account
 	// Orders are more accounts, whose key lists may be known only once all the evidence is weighed.
 	Orders []OrdersNote
+	// Revoking are the keys whose revocation the admin asked for, and had no answer to.
+	Revoking []checkpoint.KeyHash
 	// StateErr is why this machine's state folder can't be read.
 	StateErr error
 	// Incomplete are the trees that were fetched, and that nobody gave whole.
@@ -81,8 +83,8 @@ type Log struct {
 	Committed LogState
 	// Ends are its states before each later rotation, and at its end.
 	Ends []LogState
-	// Elected, Sole, Complete and Cut are as in consensus.Choice.
-	Elected, Sole, Complete, Cut bool
+	// Elected, Sole, Complete, Overrulable and Cut are as in consensus.Choice.
+	Elected, Sole, Complete, Overrulable, Cut bool
 	// RestoredAt, unless 0, was the head when a one-node origin was started on a copy of its folder.
 	RestoredAt uint64
 }
@@ -166,8 +168,6 @@ type Damage struct {
 	Err error
 	// WasWhole says that this disk once had all of it, and so can keep it as it is.
 	WasWhole bool
-	// Unanswered says that some server failed to say whether it has the rest.
-	Unanswered bool
 	// Paths, unless empty, are what the content would lose if the rest of it were kept: Entries files and folders in all.
 	Paths   []string
 	Entries uint64

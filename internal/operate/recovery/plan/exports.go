@@ -20,10 +20,17 @@ type Export struct {
 // chooseExports picks the newest whole version of each history that is dropped though nobody gave it up:
 // the other side of a fork, and what a key signed beyond the point at which a rotation closed it.
 func (d *decision) chooseExports() (questions []Question) {
-	if d.Stolen {
-		return nil
-	}
 	p := &d.plan
+	if head := last(p.Unproven); head.Version != 0 {
+		if d.isWhole(head.Tree) {
+			p.Exports = append(p.Exports, Export{Head: head, Base: p.Content, Exact: true})
+		} else {
+			questions = append(questions, missing(DamagedFiles, "no server gave all of version %d, which ends the log and may have been acknowledged", head.Version))
+		}
+	}
+	if d.Stolen {
+		return questions
+	}
 	dropped := upTo(d.cutOffByRotation(), d.Limit())
 	for _, root := range dropped {
 		d.graph.addRoot(root, nil)

@@ -67,6 +67,9 @@ func (d *decision) mergeGrants() {
 				g.State = ended[g.Key]
 			case named[g.Name]: // a name's later key has replaced this one
 				g.State = checkpoint.Revoked
+			case slices.Contains(d.Revoking, g.Key):
+				g.State = checkpoint.Suspended
+				p.HalfRevoked = append(p.HalfRevoked, g.Name)
 			case !w.believed || maybeEnded[g.Key] || g.State != checkpoint.InForce:
 				g.State = checkpoint.Suspended
 			case !state.SurvivesRecovery(g):

@@ -106,15 +106,14 @@ func TestAnInterruptedRecoveryOfAForkCanBeRunAgain(t *testing.T) {
 
 func TestADamagedFileOfTheNewestVersionCostsOnlyThatFile(t *testing.T) {
 	a, _ := twoHistories()
-	damaged := func(unanswered bool) *scene {
+	damaged := func() *scene {
 		return onBackup(a[0].empty()).withBackup(a[2]).edit(func(s *scene) {
-			s.Incomplete[a[2].Head().Tree] = plan.Damage{Err: errors.New("missing"), Paths: []string{"f"}, Unanswered: unanswered}
+			s.Incomplete[a[2].Head().Tree] = plan.Damage{Err: errors.New("missing"), Paths: []string{"f"}}
 		})
 	}
 	rows{
-		"no flag":          {damaged(false), "asks [{--up-to 1} {--without damaged-files}]"},
-		"given up":         {damaged(false).with("--without", plan.DamagedFiles), "2 true [1]"},
-		"a server is gone": {damaged(true).with("--without", plan.DamagedFiles), "asks [{--without silent-mirrors}]"},
+		"no flag":  {damaged(), "asks [{--up-to 1} {--without damaged-files}]"},
+		"given up": {damaged().with("--without", plan.DamagedFiles), "2 true [1]"},
 	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.Content.Version, p.Pruned, p.Retained) })
 }
 

@@ -2,6 +2,7 @@
 //
 // Invariants, which the model test checks on random histories:
 //   - No version that is known of is dropped, unless the operator gave it up or its changes are exported.
+//   - No version whose request may have been refused becomes the head, unless the operator names it.
 //   - A number that keeps its root was committed with that root, and is not known to have another.
 //   - A version that the log speaks against becomes the head only if the operator names it.
 //   - An id counts as landed only if the head descends from its version, and may land again only if it doesn't.
@@ -50,6 +51,8 @@ type Plan struct {
 	Seen uint64
 	// Renumbered, unless 0, is the first of the content's versions that nothing showed to be committed.
 	Renumbered uint64
+	// Unproven are the versions at the log's end that may have been acknowledged or refused. The content lacks them.
+	Unproven []trust.SignedRoot
 	// Forked, unless 0, is the first number that is known to have two contents. The
 	// histories may have parted earlier, so the numbers from Withdrawn on are withdrawn.
 	Forked, Withdrawn uint64
@@ -66,6 +69,8 @@ type Plan struct {
 	IDsUnknown uint64
 	// MaybeRevoked are the names whose keys are only suspended, though a doubted checkpoint says that they have ended.
 	MaybeRevoked []string
+	// HalfRevoked are likewise those of [Evidence.Revoking].
+	HalfRevoked []string
 	// GrantsBehind says that no log or checkpoint reaches the content, so keys may be unknown.
 	GrantsBehind bool
 	// ServersAhead, unless 0, is how far most clocks are from this machine's.

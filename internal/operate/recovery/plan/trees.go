@@ -203,9 +203,6 @@ func (d *decision) checkContentWhole() error {
 	prunable := !damage.WasWhole && len(damage.Paths) > 0
 	if prunable && d.gaveUp(DamagedFiles) {
 		d.plan.Pruned = true
-		if damage.Unanswered {
-			return d.ask(missing(SilentMirrors, "a server stopped answering while version %d was fetched, and may have the rest of it", content.Version))
-		}
 		return nil
 	}
 	q := Question{Why: fmt.Sprintf("no server that answered has all of version %d (%v): start the other survivors, or name more mirrors with --mirror", content.Version, damage.Err)}
