@@ -202,12 +202,21 @@ func TestBehindNginxPackagesHitAndIndexesStayFresh(t *testing.T) {
 	s.awaitInstall(1)
 	s.release(2)
 	s.awaitInstall(2)
-	s.want("1", "grep -c 'GET /apt/pool/steady0_1_all.deb' doors.log")
+	s.want("1", `grep -c 'GET /apt/pool/steady0_1_all.deb HTTP/1.1" 200' doors.log`)
 
 	s.write("tree/daily.img", payload(1))
 	s.release(3)
 	s.wantExit(8, "", fmt.Sprintf("echo older >daily.img; wget -qc http://%s/daily.img", front))
 	s.want("older", "cat daily.img")
+
+	// nginx keeps no list, even one that is named for its hash, and no package past its takedown.
+	list := "apt/dists/apps/main/by-hash/MD5Sum/0123456789abcdef0123456789abcdef"
+	s.write("tree/"+list, "list")
+	s.release(4)
+	s.want("listlist", fmt.Sprintf("curl -fs http://%s/%s http://%[1]s/%[2]s", front, list))
+	s.awaitOutput("2", `grep -c 'GET /%s HTTP/1.1" 200' doors.log`, list)
+	s.sh("slipway takedown apt/pool/steady0_1_all.deb --reason test")
+	s.awaitOutput("451", "curl -so /dev/null -w '%%{http_code}' http://%s/apt/pool/steady0_1_all.deb", front)
 }
 
 func TestARedirectorTakesHTTPSFromItsConfigFile(t *testing.T) {

@@ -65,6 +65,17 @@ func (x Exchange) IsSecure() bool { return x.reply.conn.IsSecure() }
 // HungUp reports whether the client has stopped sending, as one has that gave up while this server was frozen.
 func (x Exchange) HungUp() bool { return x.reply.conn != nil && x.reply.conn.HungUp() }
 
+// OfConnection returns a value that lasts as long as a request's connection, which answers one request at a time.
+func OfConnection[T any](x Exchange) *T {
+	if x.reply.conn == nil {
+		return new(T)
+	}
+	if _, isSet := x.reply.conn.Value.(*T); !isSet {
+		x.reply.conn.Value = new(T)
+	}
+	return x.reply.conn.Value.(*T)
+}
+
 // Sent counts the bytes of the response's body so far.
 func (x Exchange) Sent() int64 { return x.reply.bodyBytes }
 

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -126,7 +126,7 @@ func needsLandingsStamp(c manifest.Change) bool {
 	case c.Old.Kind == manifest.Absent || c.New.Kind == manifest.Absent:
 		return false
 	case c.Old.Kind == manifest.File:
-		return c.New.Kind != manifest.Dir && indexfile.IsRewritten(c.Path)
+		return c.New.Kind != manifest.Dir && filename.IsRewritten(c.Path)
 	default:
 		return c.Old.Kind == manifest.Symlink || c.New.Kind == manifest.Symlink
 	}

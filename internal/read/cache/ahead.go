@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/session"
+	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
@@ -76,27 +77,38 @@ func (p *prefetcher) run(ctx context.Context, paused func() bool) {
 			continue
 		}
 		if last.Version != 0 && !paused() {
-			p.fetchChanges(ctx, s, last.Tree)
+			_ = p.fetchChanges(ctx, s, last.Tree, uint64(p.objects.limit/aheadShare), p.board, p.spend)
 		}
 		last = s.Root()
 	}
 }
 
-func (p *prefetcher) fetchChanges(ctx context.Context, s *session.Session, from object.ID) {
-	room, changes := uint64(p.objects.limit/aheadShare), 0
+// FetchChanges fetches some of the files that a version has and an older tree hasn't, up to half of the cache's size.
+func (c *Cache) FetchChanges(ctx context.Context, from object.ID, version uint64, wanted func(path string) bool) error {
+	s, err := c.reader.At(ctx, version)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return c.fetcher.fetchChanges(serve.ForVersion(ctx, version), s, from, uint64(c.fetcher.objects.limit/2), c.board, wanted)
+}
+
+func (f *fetcher) fetchChanges(ctx context.Context, s *session.Session, from object.ID, room uint64, board *bulletin.Board, wanted func(string) bool) error {
+	changes := 0
 	for change, err := range s.DiffTrees(ctx, from, s.Root().Tree) {
 		if changes++; err != nil || changes > maxChanges {
-			return
+			return err
 		}
 		file := change.New
-		if file.Kind != manifest.File || file.Size > room || p.board.State().Takedowns.Check(file.Sum) != nil || !p.spend(change.Path) {
+		if file.Kind != manifest.File || file.Size > room || board.State().Takedowns.Check(file.Sum) != nil || !wanted(change.Path) {
 			continue
 		}
 		room -= file.Size
-		for _, err := range p.Chunks(ctx, file, 0, file.Size) {
+		for _, err := range f.Chunks(ctx, file, 0, file.Size) {
 			if err != nil {
-				return
+				return err
 			}
 		}
 	}
+	return nil
 }

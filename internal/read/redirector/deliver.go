@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/redirector/peers"
@@ -23,6 +24,10 @@ const stickFor = time.Hour
 
 // revalidate keeps an index out of caches. With no-cache alone, micromamba keeps its old one.
 var revalidate = []string{"no-cache, max-age=0"}
+
+// These are for nginx. It keeps a file that has expired already, and asks before each use, so it hears of a takedown.
+// It neither keeps nor reads ahead an unbuffered one, so the redirector sees how long the client takes over its lists.
+var expiredAlready, unbuffered = []string{"@1"}, []string{"no"}
 
 // The deliverer answers a request whose version has been chosen: with a redirect if that is safe, and otherwise itself.
 type deliverer struct {
@@ -59,8 +64,7 @@ func (d *deliverer) deliver(r *request, from source) error {
 	if blind && !lasting {
 		return refuseResume(r)
 	}
-	redirects := r.kind == packageFile || r.kind == loneFile
-	if !redirects || r.mayResumeElsewhere() && !lasting || r.fromCDN() && lasting {
+	if !r.isDownload() || r.mayResumeElsewhere() && !lasting || r.fromCDN() && lasting {
 		return d.send(r, from, lasting || from.pinned)
 	}
 	holder, found := d.choose(r, from)
@@ -76,7 +80,7 @@ func (d *deliverer) deliver(r *request, from source) error {
 
 // isLasting reports whether a request's URL never gives other bytes. If that can't be shown now, it doesn't.
 func (d *deliverer) isLasting(r *request, from source) bool {
-	if from.pinned || r.kind == hashedIndex {
+	if from.pinned || r.kind == filename.HashedIndex {
 		return true
 	}
 	signed := d.server.Board.State().Checkpoint
@@ -103,9 +107,14 @@ func refuseResume(r *request) error {
 
 // send gives a file or a listing from the cache.
 func (d *deliverer) send(r *request, from source, cacheable bool) error {
-	r.Reply().Header()["Cache-Control"] = revalidate
+	h := r.Reply().Header()
+	h["Cache-Control"] = revalidate
 	if cacheable {
 		r.MarkPinned(from.root)
+		h["X-Accel-Expires"] = expiredAlready
+	}
+	if !from.pinned && !r.isDownload() {
+		h["X-Accel-Buffering"] = unbuffered
 	}
 	err := r.SendPath(from.root, r.path)
 	if !cacheable && r.isHead() && r.isWget2() {
@@ -119,7 +128,14 @@ func (d *deliverer) send(r *request, from source, cacheable bool) error {
 }
 
 func (d *deliverer) download(r *request, from source) pool.Download {
-	download := pool.Download{Root: from.root, Path: r.path, File: from.entry, Client: r.Client(), Seed: rand.Uint64(), HTTPS: d.httpsOnly || d.cameByHTTPS(r)}
+	download := pool.Download{Root: from.root, Path: r.path, File: from.entry, Client: r.Client(), Seed: rand.Uint64()}
+	switch {
+	case d.httpsOnly, d.cameByHTTPS(r):
+		download.Scheme = pool.HTTPS
+	case r.isApt(): // a new system has no certificates until it has installed them
+		download.Scheme = pool.HTTP
+	}
+	download.Dated, download.Checkpoint = !r.checksHash(), d.server.Board.State().Checkpoint
 	if r.client == packageManager {
 		download.Seed = uint64(r.key) + uint64(time.Now().UnixNano()/int64(stickFor))
 	}
@@ -139,7 +155,14 @@ func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) 
 	download := d.download(r, from)
 	download.MayCache = !r.isHead() && r.Header["Range"] == nil
 	download.Unforgiving = r.isApt()
-	tracked := r.kind == packageFile && !r.isHead()
+	if r.isPacman() {
+		signature, err := d.mirrors.Manifests.Find(r.Context(), from.root, r.path+".sig")
+		if err != nil {
+			return pool.Holder{}, false
+		}
+		download.Signature = &signature
+	}
+	tracked := r.kind == filename.Package && !r.isHead()
 	if earlier, again := d.retries.last(r.key, r.path); tracked && again {
 		// After an update it is another install, or another machine's.
 		if earlier.sum == from.entry.Sum && !d.visits.Peek(r.key).Last.After(earlier.at) {

@@ -110,7 +110,7 @@ func newDownloads(dir string, registry *prometheus.Registry, logger *slog.Logger
 const secondsADay = 24 * 60 * 60
 
 func (ds *downloads) count(r *request, mirror string, size uint64) {
-	if r.isHead() || r.kind != packageFile && r.kind != loneFile {
+	if r.isHead() || !r.isDownload() {
 		return
 	}
 	today := time.Now().Unix() / secondsADay

@@ -42,6 +42,7 @@ type offer struct {
 	server  *serve.Server
 	mirrors *pool.Pool
 	floor   *peers.Floor
+	stock   *stock
 	logger  *slog.Logger
 	current atomic.Pointer[offered]
 	problem atomic.Pointer[string]
@@ -57,8 +58,8 @@ type offered struct {
 	replaced chan struct{}
 }
 
-func newOffer(server *serve.Server, mirrors *pool.Pool, floor *peers.Floor, logger *slog.Logger) *offer {
-	o := &offer{server: server, mirrors: mirrors, floor: floor, logger: logger, seen: map[uint64]time.Time{}}
+func newOffer(server *serve.Server, mirrors *pool.Pool, floor *peers.Floor, stock *stock, logger *slog.Logger) *offer {
+	o := &offer{server: server, mirrors: mirrors, floor: floor, stock: stock, logger: logger, seen: map[uint64]time.Time{}}
 	o.current.Store(&offered{replaced: make(chan struct{})})
 	return o
 }
@@ -121,14 +122,16 @@ var errExpired = errors.New("it has expired")
 
 // run keeps the offer current until ctx ends.
 func (o *offer) run(ctx context.Context) {
+	defer o.stock.fetching.Wait()
 	for began := time.Now(); delay.For(ctx, leastPause); {
 		live, complete := o.mirrors.Survey()
 		if complete || o.version() != 0 || time.Since(began) > hearAllFor {
-			o.report(ctx, o.advance(ctx, o.choose(live, time.Now())))
+			o.report(ctx, o.advance(ctx, o.stock.allow(ctx, o.version(), o.choose(slices.Clone(live), time.Now()), live)))
 		}
 		select {
 		case <-o.mirrors.News():
 		case <-o.floor.Raised():
+		case <-o.stock.news:
 		case <-time.After(longestPause):
 		case <-ctx.Done():
 		}

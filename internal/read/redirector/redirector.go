@@ -4,15 +4,17 @@
 // It is a [cache.Cache] whose server has other routes. It gives indexes itself, and sends the rest to mirrors.
 //
 //	routes.go, tree.go, pinned.go   what each URL answers
-//	request.go                      what kind of file is asked for, and by what kind of client
+//	request.go                      what kind of client asks, and for what
+//	visiting.go                     the version of its visit
 //	deliver.go, retries.go          whether to redirect, serve or refuse
 //	offer.go, history.go            the newest version on offer; the older ones, and what they had
-//	visit, peers                    where a visit ends; how several redirectors agree on that
+//	stock.go                        the indexes of a version that only the origin has
+//	visit, peers                    when a visit moves to a newer version; how several redirectors agree on that
 //	parts                           which popular files each cache is sent readers for
 //	pool                            which mirrors are alive and have a file
 //
 // Invariants:
-//   - Every index of a visit comes from one version, and no visit gets a lower version than an earlier one did, even across restarts.
+//   - All that one command reads fits one version, and no visit gets a lower version than an earlier one did, even across restarts.
 //   - No redirect has a query, or leads to other bytes than the path has in the version that was chosen.
 //   - A download resumes blindly only if its path is write-once, or its client checks the hash.
 package redirector
@@ -119,7 +121,7 @@ func Open(c Config) (_ *Redirector, err error) {
 	r.group = peers.New(peers.Config{
 		URLs: c.Peers, Repository: c.Repository.RootKey, Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
 	})
-	r.offer = newOffer(r.server, r.mirrors, floor, c.Logger)
+	r.offer = newOffer(r.server, r.mirrors, floor, newStock(r.cache, c.Logger), c.Logger)
 	r.history = newHistory(r.cache, r.server, r.manifests, r.offer)
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
 	status.server, status.offer, status.mirrors, status.group = r.server, r.offer, r.mirrors, r.group

@@ -49,6 +49,8 @@ func TestAVisitHasOneVersion(t *testing.T) {
 		time.Sleep(visit.Linger - time.Second)
 		s.wantBody("1", "/b/InRelease", as(1)...)
 		time.Sleep(visit.Pause)
+		s.wantBody("1", "/b/InRelease", as(1)...) // which may be a retry
+		time.Sleep(visit.Linger + time.Second)
 		if got := s.get("/b/InRelease", as(1)...); got.body != "2" || got.Get("Cache-Control") != "no-cache, max-age=0" {
 			t.Errorf("the next update gets %+v", got)
 		}
@@ -72,7 +74,7 @@ func TestARecoveryMixesNoUpdate(t *testing.T) {
 				s.wantBody("new", "/a/InRelease", as(2)...)
 				if keeps {
 					s.wantBody("2", "/b/InRelease", as(1)...)
-					time.Sleep(2 * spreadFor)
+					time.Sleep(visit.Linger + time.Second)
 				} else {
 					s.wantStatus(http.StatusGone, "/b/InRelease", as(1)...)
 				}
@@ -536,24 +538,6 @@ func TestDownloadsAreCountedAcrossARestart(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestFilesAreToldApartByName(t *testing.T) {
-	const hash = "0123456789abcdef0123456789abcdef"
-	for want, paths := range map[fileKind][]string{
-		entryPoint:       {"dists/a/InRelease", "repodata/repomd.xml", "os/core.db", "noarch/repodata.json.zst"},
-		index:            {"dists/a/Release.gpg", "main/Packages.xz", "repodata/primary.xml.gz", "os/core.db.sig", "iso/SHA256SUMS"},
-		hashedIndex:      {"main/by-hash/SHA256/" + hash, "repodata/" + hash + "-primary.xml.zst"},
-		packageFile:      {"a_1_all.deb", "a-1-1-any.pkg.tar.zst", "a-1-0.tar.bz2", "packagesdiff-1.rpm"},
-		packageSignature: {"a-1-1-any.pkg.tar.zst.sig"},
-		loneFile:         {"latest.iso", "README"},
-	} {
-		for _, path := range paths {
-			if got := kindOf(path); got != want {
-				t.Errorf("%s is of kind %d; want %d", path, got, want)
-			}
-		}
-	}
 }
 
 func TestBadSettingsAreRefused(t *testing.T) {

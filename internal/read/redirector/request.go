@@ -2,10 +2,8 @@ package redirector
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"net/http"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -15,57 +13,6 @@ import (
 	"github.com/harborline/slipway/internal/read/redirector/visit"
 	"github.com/harborline/slipway/internal/serve"
 )
-
-// A fileKind is what a path's name says that it is.
-type fileKind int
-
-const (
-	// loneFile is any other, such as latest.iso.
-	loneFile fileKind = iota
-	// entryPoint is an index that a package manager asks for without having read its name in another.
-	entryPoint
-	index
-	// hashedIndex is named for its content.
-	hashedIndex
-	packageFile
-	packageSignature
-)
-
-var (
-	entryPoints = []string{"InRelease", "Release", "repomd.xml", "repodata.json", "current_repodata.json", "repodata_shards.msgpack", "APKINDEX.tar"}
-	indexNames  = regexp.MustCompile(`^(?i:packages|sources|contents-|repodata|index|checksum)|SUMS|\.(db|files)\.tar$`)
-)
-
-func kindOf(file string) fileKind {
-	folder, name := path.Split(file)
-	folder = "/" + folder
-	signed := trimAny(name, ".sig", ".asc", ".gpg")
-	inLists := strings.Contains(folder, "/by-hash/") || strings.HasSuffix(folder, "/repodata/") || strings.HasSuffix(name, ".msgpack.zst")
-	if filename.IsVersioned(file) {
-		switch {
-		case inLists:
-			return hashedIndex
-		case signed != name:
-			return packageSignature
-		}
-		return packageFile
-	}
-	plain := trimAny(name, ".zst", ".bz2", ".gz", ".xz")
-	switch {
-	case slices.Contains(entryPoints, plain), strings.HasSuffix(name, ".db"), strings.HasSuffix(name, ".files"):
-		return entryPoint
-	case inLists, signed != name, indexNames.MatchString(plain):
-		return index
-	}
-	return loneFile
-}
-
-func trimAny(name string, suffixes ...string) string {
-	if extension := path.Ext(name); slices.Contains(suffixes, extension) {
-		return strings.TrimSuffix(name, extension)
-	}
-	return name
-}
 
 // A clientKind is what a User-Agent says of how its client resumes.
 type clientKind int
@@ -82,8 +29,8 @@ const (
 
 var agents = map[clientKind][]string{
 	packageManager: {
-		"Debian APT-", "libdnf", "dnf/", "librepo", "urlgrabber/", "ZYpp ", "pacman/", "libalpm/", "libfetch/", "apk-tools/",
-		"conda/", "mamba/", "micromamba/", "libmamba/", "pixi/", "rattler",
+		"Debian APT-", "libdnf", "dnf/", "librepo", "Mock (", "urlgrabber/", "ZYpp ", "pacman/", "libalpm/", "libfetch/", "apk-tools/",
+		"conda/", "mamba/", "micromamba/", "libmamba/", "pixi/", "rattler", "uv/",
 	},
 	carefulClient: {"curl/", "Mozilla/"},
 	downloader:    {"Wget/", "aria2/", "Axel", "lftp/", "HTTPie/"},
@@ -102,7 +49,7 @@ func clientOf(agent string) clientKind {
 type request struct {
 	serve.Exchange
 	path   string // clean, but a folder's may end in a slash
-	kind   fileKind
+	kind   filename.Kind
 	client clientKind
 	// key stands for the client's address and User-Agent, and is the same at every redirector.
 	key peers.Key
@@ -110,37 +57,54 @@ type request struct {
 
 func newRequest(x serve.Exchange, raw string) *request {
 	clean := path.Clean("/" + raw)[1:] // apt sends "//" and "/./"
-	r := &request{Exchange: x, path: clean, kind: kindOf(clean), client: clientOf(x.UserAgent())}
+	r := &request{Exchange: x, path: clean, kind: filename.KindOf(clean), client: clientOf(x.UserAgent())}
 	if clean == "" || strings.HasSuffix(raw, "/") {
-		r.path, r.kind = strings.TrimPrefix(clean+"/", "/"), loneFile
+		r.path, r.kind = strings.TrimPrefix(clean+"/", "/"), filename.Other
 	}
-	if r.kind == loneFile && r.client == packageManager {
-		r.kind = index
+	if r.kind == filename.Other && r.client == packageManager {
+		r.kind = filename.Index
 	}
 	address := x.Client().As16()
-	sum := object.Sum(append(append(make([]byte, 0, 128), address[:]...), x.UserAgent()...))
+	name := append(append(make([]byte, 0, 128), address[:]...), x.UserAgent()...)
+	if r.isLoose() {
+		name = append(name, 0)
+	}
+	sum := object.Sum(name)
 	r.key = peers.Key(binary.BigEndian.Uint64(sum[:]))
 	return r
 }
 
-// forVisit returns what a visit takes from a request for an index. Other clients than package managers may start from any index.
+// isLoose reports whether a tool such as curl asks for something else than a repository's index. Those have a visit of their own,
+// so that an update which is under way with the same tool doesn't keep a download old.
+func (r *request) isLoose() bool {
+	isIndex := r.kind == filename.EntryPoint || r.kind == filename.Index || r.kind == filename.HashedIndex || filename.InSuite(r.path)
+	return !isIndex && (r.client == carefulClient || r.client == downloader)
+}
+
+// forVisit returns what a visit takes from a request. visit/testdata has what each tool sends.
 func (r *request) forVisit() visit.Request {
-	name := path.Base(r.path)
-	v := visit.Request{PackageManager: r.client == packageManager, Doubles: name == "repomd.xml"}
-	v.Ordered = v.PackageManager && !strings.Contains(name, "repodata")
-	// A client that has given up has since asked elsewhere, and this would look like its next update.
-	if (r.kind == entryPoint || !v.PackageManager) && !r.HungUp() {
-		v.Entry = max(crc32.ChecksumIEEE([]byte(r.Method+r.path)), 1)
-	}
-	return v
+	// A client that has given up has since asked elsewhere, and this would look like its next command.
+	v := visit.Request{Path: r.path, Looks: r.path == "" || strings.HasSuffix(r.path, "/") || r.HungUp()}
+	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())
+}
+
+// hasOwnConnection reports whether the request's connection is that of one command, which asks for nothing twice.
+func (r *request) hasOwnConnection() bool {
+	return !r.isProxied() && (r.isApt() || strings.HasPrefix(r.UserAgent(), "pacman/"))
+}
+
+func (r *request) isProxied() bool {
+	return r.Header["Via"] != nil || r.Header["X-Forwarded-For"] != nil || r.Header["Forwarded"] != nil || r.fromCDN()
 }
 
 // checksHash reports whether the client would notice a download that mixes two contents.
-func (r *request) checksHash() bool { return r.client == packageManager && r.kind != entryPoint }
+func (r *request) checksHash() bool {
+	return r.client == packageManager && r.kind != filename.EntryPoint
+}
 
 // mayResumeElsewhere reports whether the client might take a partial file to a mirror, which can't tell what it began with.
 func (r *request) mayResumeElsewhere() bool {
-	return r.client == downloader || r.client == unknownClient && r.kind != packageFile
+	return r.client == downloader || r.client == unknownClient && r.kind != filename.Package
 }
 
 // fromCDN reports whether a cache asks that would keep the file (RFC 8586).
@@ -149,5 +113,18 @@ func (r *request) fromCDN() bool { return r.Header["Cdn-Loop"] != nil }
 func (r *request) isHead() bool { return r.Method == http.MethodHead }
 
 func (r *request) isApt() bool { return strings.HasPrefix(r.UserAgent(), "Debian APT-") }
+
+// isPacman reports whether the client asks for a package's signature where it got the package.
+func (r *request) isPacman() bool {
+	return strings.HasPrefix(r.UserAgent(), "pacman/") || strings.Contains(r.UserAgent(), "libalpm/")
+}
+
+// keepsShards reports whether the request is for a sharded index, by a client that keeps one for a day whatever it is told.
+func (r *request) keepsShards() bool {
+	return path.Base(r.path) == "repodata_shards.msgpack.zst" && r.client == packageManager && strings.Contains(strings.SplitN(r.UserAgent(), "/", 2)[0], "mamba")
+}
+
+// isDownload reports whether the file is one that a mirror may give.
+func (r *request) isDownload() bool { return r.kind == filename.Package || r.kind == filename.Other }
 
 func (r *request) isWget2() bool { return strings.HasPrefix(r.UserAgent(), "Wget/2.") }

@@ -2,26 +2,21 @@ package redirector
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"time"
 
-	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/redirector/peers"
 	"github.com/harborline/slipway/internal/read/redirector/pool"
-	"github.com/harborline/slipway/internal/read/redirector/visit"
 	"github.com/harborline/slipway/internal/serve"
 )
 
-var (
-	errNotOffered = serve.Refusal(http.StatusNotFound, "there is no such download")
-	errVisitGone  = serve.Refusal(http.StatusGone, "the version with which this update began is gone: run the update again")
-)
+var errNotOffered = serve.Refusal(http.StatusNotFound, "there is no such download")
 
 // The treeHandler chooses the version for a URL that names none.
 type treeHandler struct {
@@ -63,25 +58,32 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	if _, err := t.offer.await(ctx); err != nil {
 		return err
 	}
-	var from source
-	switch r.kind {
-	case entryPoint, index:
-		if from, err = t.findInVisit(ctx, r); err == nil {
-			err = r.CheckLostRelease(from.root, r.path)
-		}
-		defer t.keepVisit(r.key, false)()
-	case hashedIndex:
-		from, err = t.findVersioned(ctx, r)
-		defer t.keepVisit(r.key, true)()
-	case packageFile, packageSignature:
-		from, err = t.findVersioned(ctx, r)
-	default:
-		from, err = t.findInNewest(ctx, r)
+	isPackage := r.kind == filename.Package || r.kind == filename.PackageSignature
+	if r.kind != filename.HashedIndex && (!isPackage || !t.knowsItsBytes(r)) {
+		return t.readInVisit(r)
 	}
-	if err != nil {
+	from, err := t.findVersioned(ctx, r)
+	switch {
+	case err != nil:
 		return err
+	case isPackage:
+		return t.files.deliver(r, from)
 	}
-	return t.files.deliver(r, from)
+	t.noteSent(r, true)
+	return t.answer(r, from)
+}
+
+// knowsItsBytes reports whether a package's name is known to stand for one content: its client read it in an index, or it is write-once.
+// Any other may be replaced, as tool-2.x.tar.gz is.
+func (t *treeHandler) knowsItsBytes(r *request) bool {
+	if r.client == packageManager {
+		return true
+	}
+	if v := t.group.Peek(r.key); v.HasEntry && v.Lasts(time.Now()) {
+		return true
+	}
+	from, err := t.findIn(r.Context(), t.offer.version(), r)
+	return err == nil && from.entry.Kind == manifest.File && t.files.isLasting(r, from)
 }
 
 func (t *treeHandler) findIn(ctx context.Context, version uint64, r *request) (from source, err error) {
@@ -92,55 +94,6 @@ func (t *treeHandler) findIn(ctx context.Context, version uint64, r *request) (f
 		err = unreadable(version, err)
 	}
 	return from, err
-}
-
-func (t *treeHandler) findInVisit(ctx context.Context, r *request) (source, error) {
-	asked := r.forVisit()
-	version, err := t.group.Update(ctx, r.key, func(v visit.Visit, newest uint64) visit.Visit { return v.Next(asked, newest, time.Now()) })
-	if err != nil {
-		return source{}, serve.Unavailable(err)
-	}
-	from, err := t.findIn(ctx, version, r)
-	if !errors.Is(err, errExpired) {
-		return from, err
-	}
-	// A recovery has given the version up, or the retention is of minutes. Only an update that has just begun may take another.
-	next, err := t.group.Update(ctx, r.key, func(v visit.Visit, newest uint64) visit.Visit {
-		if v.Version == version {
-			return v.Lost(asked, newest, time.Now())
-		}
-		return v
-	})
-	switch {
-	case err != nil:
-		return source{}, serve.Unavailable(err)
-	case next == version:
-		return source{}, errVisitGone
-	}
-	return t.findIn(ctx, next, r)
-}
-
-// keepVisit counts a response's whole time as part of any visit, until done is called.
-func (t *treeHandler) keepVisit(key peers.Key, fromStart bool) (done func()) {
-	// Without a majority the visit's next index fails anyway.
-	touch := func() {
-		if t.group.Peek(key).Lasts(time.Now()) {
-			t.group.Post(key, func(v visit.Visit, _ uint64) visit.Visit { return v.Touched(time.Now()) })
-		}
-	}
-	if fromStart {
-		touch()
-	}
-	began := time.Now()
-	sending, cancel := context.WithCancel(context.Background())
-	long := time.AfterFunc(visit.ShortLinger/2, func() { delay.Every(sending, visit.ShortLinger/2, touch) })
-	return func() {
-		long.Stop()
-		cancel()
-		if time.Since(began) > visit.Pause/10 {
-			touch()
-		}
-	}
 }
 
 func (t *treeHandler) findInNewest(ctx context.Context, r *request) (source, error) {
@@ -169,7 +122,7 @@ func (t *treeHandler) findVersioned(ctx context.Context, r *request) (source, er
 		return from, err
 	}
 	// pacman asks for a signature that may not exist, and takes any other answer than 404 for a fault.
-	if err := t.history.await(ctx, from.root.Version); err != nil && r.kind != packageSignature {
+	if err := t.history.await(ctx, from.root.Version); err != nil && r.kind != filename.PackageSignature {
 		return source{}, err
 	}
 	if old, err := t.history.find(ctx, r.path); err != nil || old.entry.Kind != manifest.Absent {

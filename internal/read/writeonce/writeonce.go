@@ -13,8 +13,8 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
-	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
@@ -54,7 +54,7 @@ func InForce(declared []checkpoint.Immutable, version uint64) (Patterns, error) 
 }
 
 // Binds reports whether a file's path is write-once. An index never is, or a repository that came after the pattern could never change.
-func (p Patterns) Binds(path string) bool { return p.Match(path) && !indexfile.IsRewritten(path) }
+func (p Patterns) Binds(path string) bool { return p.Match(path) && !filename.IsRewritten(path) }
 
 // Match reports whether a pattern matches a file's path, or a folder above it.
 func (p Patterns) Match(path string) bool {

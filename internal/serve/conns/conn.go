@@ -22,6 +22,8 @@ type Conn struct {
 	net.Conn // flow, or TLS over it
 	// Number is one that no other connection has had.
 	Number uint64
+	// Value is for the handler to keep something in, from one request to the next.
+	Value any
 
 	port *Port
 	flow *uplink.Flow

@@ -17,8 +17,20 @@ import (
 // three deadlines and half of the garbage for each. It is off by default since it gains only where responses have no body:
 // a redirector turns it on, before [Port.Serve]. See journal/redirector-speed.md.
 //
-// Such a request's context isn't ended by a client that hangs up, and the handler must keep no part of it but strings.
+// The handler must keep no part of such a request but strings.
 func (p *Port) AnswerDirectly() { p.direct = true }
+
+// hangUpCheck is how soon a direct request hears that its client has gone.
+const hangUpCheck = 250 * time.Millisecond
+
+// noteHangUps does for direct requests what net/http does by reading beside each of its own.
+func (p *Port) noteHangUps() {
+	for _, c := range p.table.all() {
+		if c.direct.Load() != notAnswering && c.flow.HungUp() {
+			c.flow.NoteEOF()
+		}
+	}
+}
 
 // A directState says whether a connection has a direct response under way, which net/http takes for idleness.
 type directState = int32

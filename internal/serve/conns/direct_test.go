@@ -144,3 +144,31 @@ func TestAStopLetsADirectResponseFinish(t *testing.T) {
 		t.Errorf("%q came: %v", body, err)
 	}
 }
+
+func TestADirectRequestEndsWhenItsClientHasGone(t *testing.T) {
+	port := NewPort(Options{Connections: 10, Logger: slog.New(slog.DiscardHandler)})
+	port.AnswerDirectly()
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	began, ended := make(chan bool), make(chan struct{})
+	go func() {
+		_ = port.Serve(t.Context(), listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			Of(r.Context()).Admit(r, hostNumber(1), uplink.Reading, false)
+			_, isDirect := w.(*exchange)
+			began <- isDirect
+			<-r.Context().Done()
+			close(ended)
+		}), func() time.Duration { return 0 })
+	}()
+	client := must(net.Dial("tcp", listener.Addr().String())).(*net.TCPConn)
+	must(io.WriteString(client, "GET / HTTP/1.1\r\nHost: x\r\n\r\n"))
+	if !<-began {
+		t.Fatal("net/http has the request")
+	}
+	must(0, client.SetLinger(0))
+	must(0, client.Close())
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Error("it goes on")
+	}
+}

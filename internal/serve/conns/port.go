@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/serve/uplink"
 )
 
@@ -80,6 +81,7 @@ func (p *Port) CutForbidden() {
 // as long as that says. When it returns, no handler is running.
 func (p *Port) Serve(ctx context.Context, ln net.Listener, handler http.Handler, stopping func() time.Duration) error {
 	p.handler = handler
+	checking, stopChecking := context.WithCancel(ctx)
 	var open sync.WaitGroup
 	server := &http.Server{
 		Handler:        handler,
@@ -103,10 +105,14 @@ func (p *Port) Serve(ctx context.Context, ln net.Listener, handler http.Handler,
 		},
 	}
 	defer context.AfterFunc(ctx, func() { _ = ln.Close() })()
+	if p.direct {
+		open.Go(func() { delay.Every(checking, hangUpCheck, p.noteHangUps) })
+	}
 	err := server.Serve(listener{ln, p})
 	if ctx.Err() != nil {
 		err = nil
 	}
+	stopChecking()
 	p.drain(server, stopping())
 	open.Wait()
 	p.Link.Stop()

@@ -62,9 +62,9 @@ type Group struct {
 type Change func(_ visit.Visit, newest uint64) visit.Visit
 
 type change struct {
-	apply   Change
-	version uint64 // the visit's after it
-	done    chan error
+	apply Change
+	after visit.Visit
+	done  chan error
 }
 
 // New returns a group. It answers nothing until [Group.Run] has begun.
@@ -78,19 +78,16 @@ func New(c Config) *Group {
 }
 
 // Peek returns this redirector's copy of a visit, which may be behind.
-func (g *Group) Peek(key Key) visit.Visit {
-	s, _ := g.ledger.peek(key)
-	return s.visit
-}
+func (g *Group) Peek(key Key) visit.Glance { return g.ledger.glance(key) }
 
-// Update changes a visit on a majority, and returns its version. Changes that wait for the same visit share a round.
-func (g *Group) Update(ctx context.Context, key Key, apply Change) (version uint64, _ error) {
+// Update changes a visit on a majority, and returns it as the change left it. Changes that wait for the same visit share a round.
+func (g *Group) Update(ctx context.Context, key Key, apply Change) (visit.Visit, error) {
 	c := g.enqueue(key, apply)
 	select {
 	case err := <-c.done:
-		return c.version, err
+		return c.after, err
 	case <-ctx.Done():
-		return 0, ctx.Err()
+		return visit.Visit{}, ctx.Err()
 	}
 }
 
@@ -150,7 +147,7 @@ func (g *Group) decide(key Key, batch []*change) error {
 		return err
 	}
 	var lost outvoted
-	tried := map[ballot][]uint64{}
+	tried := map[ballot][]visit.Visit{}
 	for {
 		began := time.Now()
 		err := g.round(ctx, key, ballot{g.ledger.nextCount(lost.by.Count), g.node}, batch, tried)
@@ -164,8 +161,8 @@ func (g *Group) decide(key Key, batch []*change) error {
 	}
 }
 
-// round reads a visit and writes it back. A round that was outvoted may yet have been built on, so tried has each one's versions.
-func (g *Group) round(ctx context.Context, key Key, b ballot, batch []*change, tried map[ballot][]uint64) error {
+// round reads a visit and writes it back. A round that was outvoted may yet have been built on, so tried has each one's results.
+func (g *Group) round(ctx context.Context, key Key, b ballot, batch []*change, tried map[ballot][]visit.Visit) error {
 	found, err := g.poll(ctx, message{Step: stepRead, Record: record{Key: key, Promised: b}})
 	if err != nil {
 		return err
@@ -176,15 +173,18 @@ func (g *Group) round(ctx context.Context, key Key, b ballot, batch []*change, t
 	} else {
 		for _, c := range batch {
 			next.visit = c.apply(next.visit, found.floor)
-			tried[b] = append(tried[b], next.visit.Version)
+			tried[b] = append(tried[b], next.visit)
 		}
 		next.writers = next.withWriter(b)
 	}
 	for i, c := range batch {
-		c.version = tried[applied][i]
+		c.after = tried[applied][i]
 	}
 	next.promised = b
 	_, err = g.poll(ctx, message{Step: stepWrite, Floor: next.visit.Version, Record: recordOf(key, next)})
+	if len(g.links.others()) == 0 { // so only the disk can give it back after a power cut
+		g.log.sync()
+	}
 	return err
 }
 

@@ -100,6 +100,12 @@ func (l *ledger) peek(key Key) (slot, bool) {
 	return l.slots.get(key)
 }
 
+func (l *ledger) glance(key Key) visit.Glance {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.slots.glance(key)
+}
+
 // records returns every slot.
 func (l *ledger) records() (all []record) {
 	l.mu.Lock()
@@ -115,41 +121,28 @@ func (l *ledger) records() (all []record) {
 
 // A record is a slot as it travels. It has ages in place of times, so the redirectors' clocks needn't agree.
 type record struct {
-	Key      Key            `json:"key"`
-	Promised ballot         `json:"promised,omitzero"`
-	Accepted ballot         `json:"accepted,omitzero"`
-	Writers  []ballot       `json:"writers,omitempty"`
-	Version  uint64         `json:"version,omitempty"`
-	Quiet    time.Duration  `json:"quiet,omitempty"`
-	Stale    *time.Duration `json:"stale,omitempty"`
-	Gap      time.Duration  `json:"gap,omitempty"`
-	Round    []uint32       `json:"round,omitempty"`
-	Earlier  []uint32       `json:"earlier,omitempty"`
-	Repeated bool           `json:"repeated,omitempty"`
-	Doubled  bool           `json:"doubled,omitempty"`
-	Crowded  bool           `json:"crowded,omitempty"`
+	Key      Key           `json:"key"`
+	Promised ballot        `json:"promised,omitzero"`
+	Accepted ballot        `json:"accepted,omitzero"`
+	Writers  []ballot      `json:"writers,omitempty"`
+	Version  uint64        `json:"version,omitempty"`
+	Quiet    time.Duration `json:"quiet,omitempty"`
+	// Trail is missing from a visit that 0.8.0 wrote.
+	Trail *visit.Trail `json:"trail,omitempty"`
 }
 
 func recordOf(key Key, s slot) record {
-	v := s.visit
-	r := record{Key: key, Promised: s.promised, Accepted: s.accepted, Writers: s.writers}
-	r.Version, r.Gap, r.Round, r.Doubled, r.Crowded = v.Version, v.Gap, v.Round, v.Doubled, v.Crowded
-	r.Earlier, r.Repeated = v.Earlier, v.Repeated
-	if v.Version != 0 {
-		r.Quiet = time.Since(v.Last)
-	}
-	if !v.StaleSince.IsZero() {
-		r.Stale = new(time.Since(v.StaleSince))
+	r := record{Key: key, Promised: s.promised, Accepted: s.accepted, Writers: s.writers, Version: s.visit.Version}
+	if r.Version != 0 {
+		r.Quiet, r.Trail = time.Since(s.visit.Last), &s.visit.Trail
 	}
 	return r
 }
 
 func (r record) slot() slot {
-	now := time.Now()
-	v := visit.Visit{Version: r.Version, Last: now.Add(-r.Quiet), Gap: r.Gap, Round: r.Round, Doubled: r.Doubled, Crowded: r.Crowded}
-	v.Earlier, v.Repeated = r.Earlier, r.Repeated
-	if r.Stale != nil {
-		v.StaleSince = now.Add(-*r.Stale)
+	s := slot{promised: r.Promised, accepted: r.Accepted, writers: r.Writers}
+	if r.Version != 0 {
+		s.visit = visit.Visit{Version: r.Version, Last: time.Now().Add(-r.Quiet), Trail: *cmp.Or(r.Trail, new(visit.Unknown()))}
 	}
-	return slot{promised: r.Promised, accepted: r.Accepted, visit: v, writers: r.Writers}
+	return s
 }

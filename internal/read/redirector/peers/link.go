@@ -32,7 +32,7 @@ const (
 	headerFrom = "Slipway-Peer"
 	headerMAC  = "Slipway-Peer-Mac"
 
-	maxMessage = 64 << 10
+	maxMessage = 256 << 10
 	maxAnswer  = 512 << 20 // for a copy of all the visits
 	copyWithin = 30 * time.Second
 	// maxCalls bounds what piles up for a peer that is frozen.

@@ -1,7 +1,7 @@
 package peers
 
 import (
-	"math"
+	"encoding/json"
 	"math/rand/v2"
 	"time"
 
@@ -9,39 +9,52 @@ import (
 )
 
 const (
-	// maxVisits bounds a [slotTable], at about 250 bytes each.
-	maxVisits = 500_000
-	// keepFor is how long a slot is kept after its last write, while there is room.
+	// maxBytes bounds a [slotTable]. A usual visit takes about 600.
+	maxBytes = 200 << 20
+	// slotBytes is what a slot takes beside its rest.
+	slotBytes = 160
+	// keepFor is how long a slot is kept after its last write, while there is room, unless its visit lasts longer.
 	keepFor = 2 * visit.Linger
-	// sampled is how many slots are looked at, to find one whose place a new key may take.
+	// sampled is how many slots are looked at, to find one that may be forgotten.
 	sampled = 16
-	// never is the zero time in a flatSlot.
-	never = time.Duration(math.MinInt64)
 )
 
-// A slotTable has no pointer for a usual slot, since requests wait while the garbage collector marks. See journal/redirector-speed.md.
+// A slotTable has one pointer for each slot, since requests wait while the garbage collector marks. See journal/redirector-speed.md.
 type slotTable struct {
 	began  time.Time
 	places map[Key]int32 // in flat
 	flat   []flatSlot
-	// large has the slots whose lists don't fit in a flatSlot.
-	large map[Key]slot
+	// bytes is what the slots take, of a limit.
+	bytes, limit int
 }
 
-// A flatSlot is a [slot] with no pointer. Its times count from its table's start.
+// A flatSlot is a [slot] whose times count from its table's start.
 type flatSlot struct {
-	key                         Key
-	promised, accepted          ballot
-	version                     uint64
-	used, last, staleSince, gap time.Duration
-	writers                     [3]ballot
-	entries                     [16]uint32 // the round's, and then the earlier round's
-	written, round, earlier     uint8      // how many of each
-	repeated, doubled, crowded  bool
+	key                    Key
+	promised, accepted     ballot
+	version                uint64
+	last, until, keepUntil time.Duration
+	hasEntry               bool
+	// rest is a slotRest, in JSON.
+	rest []byte
+}
+
+type slotRest struct {
+	Writers []ballot `json:"writers,omitempty"`
+	visit.Trail
 }
 
 func newSlotTable() *slotTable {
-	return &slotTable{began: time.Now(), places: map[Key]int32{}, large: map[Key]slot{}}
+	return &slotTable{began: time.Now(), places: map[Key]int32{}, limit: maxBytes}
+}
+
+func (t *slotTable) glance(key Key) visit.Glance {
+	at, found := t.places[key]
+	if !found || t.flat[at].version == 0 {
+		return visit.Glance{}
+	}
+	f := &t.flat[at]
+	return visit.Glance{Version: f.version, Last: t.began.Add(f.last), Until: t.began.Add(f.until), HasEntry: f.hasEntry}
 }
 
 func (t *slotTable) get(key Key) (_ slot, found bool) {
@@ -49,79 +62,61 @@ func (t *slotTable) get(key Key) (_ slot, found bool) {
 	if !found {
 		return slot{}, false
 	}
-	if s, found := t.large[key]; found {
-		return s, true
-	}
 	f := &t.flat[at]
-	return slot{promised: f.promised, accepted: f.accepted, writers: cloneOrNil(f.writers[:f.written]), visit: visit.Visit{
-		Version: f.version, Last: t.time(f.last), StaleSince: t.time(f.staleSince), Gap: f.gap,
-		Round: cloneOrNil(f.entries[:f.round]), Earlier: cloneOrNil(f.entries[f.round:][:f.earlier]),
-		Repeated: f.repeated, Doubled: f.doubled, Crowded: f.crowded,
-	}}, true
+	var rest slotRest
+	_ = json.Unmarshal(f.rest, &rest) // put wrote it
+	v := visit.Visit{Version: f.version, Last: t.glance(key).Last, Trail: rest.Trail}
+	return slot{promised: f.promised, accepted: f.accepted, writers: rest.Writers, visit: v}, true
 }
-
-func cloneOrNil[T any](list []T) []T { return append([]T(nil), list...) }
 
 func (t *slotTable) put(key Key, s slot) {
-	v := s.visit
-	f := flatSlot{
-		key: key, promised: s.promised, accepted: s.accepted, used: time.Since(t.began),
-		version: v.Version, last: t.since(v.Last), staleSince: t.since(v.StaleSince), gap: v.Gap,
-		repeated: v.Repeated, doubled: v.Doubled, crowded: v.Crowded,
+	now := time.Since(t.began)
+	f := flatSlot{key: key, promised: s.promised, accepted: s.accepted, keepUntil: now + keepFor}
+	if v := s.visit.Glance(); v.Version != 0 {
+		f.version, f.last, f.until, f.hasEntry = v.Version, v.Last.Sub(t.began), v.Until.Sub(t.began), v.HasEntry
+		f.keepUntil = max(f.keepUntil, f.until)
 	}
+	f.rest, _ = json.Marshal(slotRest{s.writers, s.visit.Trail}) // fails only for a type that it can't write
 	at, found := t.places[key]
-	if !found {
-		at = t.vacate(f.used)
-		t.places[key] = at
+	if found {
+		t.forget(at)
 	}
-	if len(s.writers) > len(f.writers) || len(v.Round)+len(v.Earlier) > len(f.entries) {
-		t.large[key] = s
-	} else {
-		delete(t.large, key)
-		f.written, f.round = uint8(copy(f.writers[:], s.writers)), uint8(copy(f.entries[:], v.Round))
-		f.earlier = uint8(copy(f.entries[f.round:], v.Earlier))
+	t.bytes += slotBytes + len(f.rest)
+	for look := !found; len(t.flat) > 0 && (look || t.bytes > t.limit); look = false {
+		if oldest := t.oldest(); t.bytes > t.limit || t.flat[oldest].keepUntil < now {
+			t.forget(oldest)
+		}
 	}
-	t.flat[at] = f
+	t.places[key] = int32(len(t.flat))
+	t.flat = append(t.flat, f)
 }
 
-// vacate returns the place of an old slot, which it forgets, or else a new place.
-func (t *slotTable) vacate(now time.Duration) int32 {
-	var oldest int32
+// oldest returns the place of a slot that is among the first to be over.
+func (t *slotTable) oldest() (oldest int32) {
 	for range min(sampled, len(t.flat)) {
-		if at := rand.Int32N(int32(len(t.flat))); t.flat[at].used < t.flat[oldest].used {
+		if at := rand.Int32N(int32(len(t.flat))); t.flat[at].keepUntil < t.flat[oldest].keepUntil {
 			oldest = at
 		}
 	}
-	if len(t.flat) == 0 || len(t.flat) < maxVisits && now-t.flat[oldest].used <= keepFor {
-		t.flat = append(t.flat, flatSlot{})
-		return int32(len(t.flat) - 1)
-	}
-	delete(t.places, t.flat[oldest].key)
-	delete(t.large, t.flat[oldest].key)
 	return oldest
+}
+
+func (t *slotTable) forget(at int32) {
+	gone, last := t.flat[at], len(t.flat)-1
+	t.flat[at] = t.flat[last]
+	t.places[t.flat[at].key] = at
+	t.flat[last], t.flat = flatSlot{}, t.flat[:last]
+	delete(t.places, gone.key)
+	t.bytes -= slotBytes + len(gone.rest)
 }
 
 // keys leaves out those that could have been forgotten.
 func (t *slotTable) keys() (keys []Key) {
 	now := time.Since(t.began)
 	for _, f := range t.flat {
-		if now-f.used <= keepFor {
+		if now <= f.keepUntil {
 			keys = append(keys, f.key)
 		}
 	}
 	return keys
-}
-
-func (t *slotTable) since(at time.Time) time.Duration {
-	if at.IsZero() {
-		return never
-	}
-	return at.Sub(t.began)
-}
-
-func (t *slotTable) time(since time.Duration) time.Time {
-	if since == never {
-		return time.Time{}
-	}
-	return t.began.Add(since)
 }

@@ -1,7 +1,11 @@
 package peers
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,13 +23,11 @@ func TestATableGivesBackEverySlotAsItWasPut(t *testing.T) {
 				t.Fatalf("got %+v; want %+v", got, s)
 			}
 			s.writers = []ballot{{5, 6}, {7, 8}, {9, 10}, {11, 12}}[:1+i%4]
-			s.visit = visit.Visit{
-				Version: 9, Last: now.Add(-time.Second), StaleSince: now.Add(-time.Minute), Gap: time.Second,
-				Round: append(s.visit.Round, uint32(i)), Earlier: []uint32{100}, Repeated: i&1 == 0, Doubled: i&2 == 0, Crowded: i&4 == 0,
-			}
+			asked := visit.Request{Path: fmt.Sprint(i, "/InRelease"), Role: visit.Entry}
+			s.visit = s.visit.Ask(asked, visit.Offer{Version: 9}, now).Sending(asked.Path, now)
 		}
-		if fields := reflect.TypeFor[slot]().NumField() + reflect.TypeFor[visit.Visit]().NumField(); fields != 13 {
-			t.Errorf("a slot has %d fields: a new one needs a place in flatSlot, and in this test", fields)
+		if table.put(7, s); table.glance(7) != s.visit.Glance() {
+			t.Errorf("a glance gives %+v", table.glance(7))
 		}
 	})
 }
@@ -45,4 +47,30 @@ func TestATableReusesOnlyThePlacesOfSlotsThatAreOver(t *testing.T) {
 			t.Errorf("%d slots last, in %d places, with %d keys", len(table.keys()), len(table.flat), len(table.places))
 		}
 	})
+}
+
+func TestATableKeepsToItsSize(t *testing.T) {
+	table := newSlotTable()
+	table.limit = 1 << 20
+	large := slot{visit: visit.Visit{Version: 1, Last: time.Now(), Trail: visit.Trail{Owed: []string{strings.Repeat("x", 1000)}}}}
+	for key := range Key(5000) {
+		table.put(key, large)
+	}
+	if len(table.flat) > 1000 || len(table.flat) < 800 || len(table.places) != len(table.flat) {
+		t.Errorf("it has %d slots and %d keys", len(table.flat), len(table.places))
+	}
+}
+
+func TestAVisitThatReleaseEightSavedKeepsItsVersion(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "visits")
+	line := fmt.Sprintf(`{"at":%q,"key":7,"promised":{"count":1,"node":2},"accepted":{"count":1,"node":2},"version":3,"quiet":5000,"stale":9,"round":[11]}`, time.Now().Format(time.RFC3339Nano))
+	if err := os.WriteFile(file, []byte(line), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ledger := newLedger()
+	(&visitLog{path: file}).replay(ledger)
+	s, _ := ledger.peek(7)
+	if got := s.visit.Ask(visit.Request{Path: "b/InRelease", Role: visit.Entry}, visit.Offer{Version: 4}, s.visit.Last); got.Version != 3 {
+		t.Errorf("it goes on with version %d", got.Version)
+	}
 }

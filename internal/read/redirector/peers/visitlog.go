@@ -4,21 +4,30 @@ import (
 	"bufio"
 	"encoding/json"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/read/redirector/visit"
 )
 
 // A visitLog has the last few minutes' writes in two files, so that visits outlast a restart of a lone redirector, or of all.
-// Nothing is synced, and a write that fails is dropped: a redirector with peers gets the rest from them.
+// A write that fails is dropped, so that a full disk stops no reader.
 type visitLog struct {
 	path string
 
 	mu     sync.Mutex
 	file   *os.File // or nil
 	opened time.Time
+	// retired are the files before it, until they have been synced.
+	retired []*os.File
+	// listed is the last file whose name has been synced.
+	listed *os.File
 	closed bool
+	// written counts the writes, of which the first synced are on the disk.
+	written, synced uint64
+	syncing         sync.Mutex
 }
 
 // A logged record's ages count from At.
@@ -36,17 +45,15 @@ func (l *visitLog) replay(into *ledger) {
 		if err != nil {
 			continue
 		}
-		for lines := bufio.NewScanner(file); lines.Scan(); {
+		lines := bufio.NewScanner(file)
+		for lines.Buffer(nil, 2*maxMessage); lines.Scan(); {
 			var entry logged
 			if json.Unmarshal(lines.Bytes(), &entry) != nil {
 				continue
 			}
-			age := time.Since(entry.At)
-			if entry.Quiet += age; entry.Stale != nil {
-				*entry.Stale += age
-			}
-			if age >= 0 && entry.Quiet <= visit.Linger {
-				into.merge(entry.Key, entry.slot())
+			entry.Quiet += max(time.Since(entry.At), 0) // a clock may start behind
+			if s := entry.slot(); entry.Quiet <= visit.MaxStale {
+				into.merge(entry.Key, s)
 			}
 		}
 		_ = file.Close() // it was only read
@@ -58,9 +65,9 @@ func (l *visitLog) append(r record) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.file != nil && time.Since(l.opened) > visit.Linger {
-		_ = l.file.Close()
 		_ = os.Rename(l.path, l.olderPath())
-		l.file = nil
+		l.retired, l.file = append(l.retired, l.file), nil
+		go l.sync()
 	}
 	if l.file == nil && !l.closed {
 		l.file, _ = os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -69,6 +76,31 @@ func (l *visitLog) append(r record) {
 	if l.file != nil {
 		_, _ = l.file.Write(append([]byte("\n"), line...)) // which also ends a line that was cut short
 	}
+	l.written++
+}
+
+// sync returns once every earlier write is on the disk. Calls that wait together share one flush.
+func (l *visitLog) sync() {
+	l.mu.Lock()
+	wanted := l.written
+	l.mu.Unlock()
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	if l.synced >= wanted {
+		return
+	}
+	l.mu.Lock()
+	file, retired, written := l.file, l.retired, l.written
+	l.retired = nil
+	l.mu.Unlock()
+	for _, old := range retired {
+		_, _ = old.Sync(), old.Close()
+	}
+	_ = file.Sync()
+	if l.listed != file {
+		_ = durable.SyncDir(filepath.Dir(l.path))
+	}
+	l.listed, l.synced = file, written
 }
 
 func (l *visitLog) close() {

@@ -7,8 +7,10 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/read/symlinks"
 	"github.com/harborline/slipway/internal/serve/pages"
 )
 
@@ -28,12 +30,18 @@ type Download struct {
 	Root trust.SignedRoot
 	Path string
 	File manifest.Entry
+	// Signature, unless it is nil, is what the path with ".sig" leads to there, if anything. The client will ask the mirror for it.
+	Signature *manifest.Entry
+	// Dated says that the client may go by the file's time, which a recovery in Checkpoint raises.
+	Dated      bool
+	Checkpoint *checkpoint.Checkpoint
 
 	Client netip.Addr
 	// Seed decides the order in which mirrors are tried, so that a client can keep to one.
-	Seed  uint64
-	HTTPS bool // only such a mirror will do
-	Avoid *Mirror
+	Seed uint64
+	// Scheme is that of the only mirrors that will do.
+	Scheme Scheme
+	Avoid  *Mirror
 	// Recency is how lately the mirror must have answered.
 	Recency Recency
 	// Unforgiving says that the client never tries an address again that has refused it.
@@ -41,6 +49,18 @@ type Download struct {
 	// MayCache says that one cache will do. The download is then counted towards its file's popularity.
 	MayCache bool
 }
+
+// A Scheme is what a mirror's URL begins with.
+type Scheme int
+
+// The schemes.
+const (
+	AnyScheme Scheme = iota
+	HTTP
+	HTTPS
+)
+
+func (s Scheme) allows(m *Mirror) bool { return s == AnyScheme || m.https == (s == HTTPS) }
 
 // A Holder is a mirror, and a version there that has a download.
 type Holder struct {
@@ -110,7 +130,7 @@ func (s *search) mayHaveRefused(m *Mirror) bool {
 func (s *search) versionOn(ctx context.Context, m *Mirror) uint64 {
 	state := m.state.Load()
 	switch {
-	case state == nil, state.takedowns < s.serial, s.HTTPS && !m.https, m == s.Avoid:
+	case state == nil, state.takedowns < s.serial, !s.Scheme.allows(m), m == s.Avoid:
 		return 0
 	case s.hasFile(ctx, state):
 		return state.root.Version
@@ -120,28 +140,42 @@ func (s *search) versionOn(ctx context.Context, m *Mirror) uint64 {
 	return 0
 }
 
+// hasFile reports whether a server's newest version gives the client all that the download's own would.
 func (s *search) hasFile(ctx context.Context, state *state) bool {
 	root := state.root
 	if root.Tree == s.Root.Tree {
-		return true
+		return s.isSame(root, s.File)
 	}
 	if same, known := s.same[root.Version]; known || time.Now().UnixNano() < state.unreadableUntil.Load() {
 		return same
 	}
-	if entry, found := s.Manifests.FindAtHand(root, s.Path); found && entry.Sum == s.File.Sum {
+	if entry, found := s.Manifests.FindAtHand(root, s.Path); found && s.Signature == nil && s.isSame(root, entry) {
 		return true
 	}
 	brief, cancel := context.WithTimeout(ctx, lookupWithin)
 	defer cancel()
 	entry, err := s.Manifests.Find(brief, root, s.Path)
+	same := err == nil && s.isSame(root, entry)
+	if same && s.Signature != nil {
+		entry, err = s.Manifests.Find(brief, root, s.Path+".sig")
+		same = err == nil && entry.Kind == s.Signature.Kind && entry.Sum == s.Signature.Sum
+	}
 	if err != nil && ctx.Err() == nil {
 		state.unreadableUntil.Store(time.Now().Add(unreadableFor).UnixNano())
 	}
 	if s.same == nil {
 		s.same = map[uint64]bool{}
 	}
-	s.same[root.Version] = err == nil && entry.Kind == manifest.File && entry.Sum == s.File.Sum
-	return s.same[root.Version]
+	s.same[root.Version] = same
+	return same
+}
+
+// isSame reports whether an entry of some version is the download's file, with its time if that matters.
+func (d *Download) isSame(root trust.SignedRoot, entry manifest.Entry) bool {
+	timeIn := func(root trust.SignedRoot, file manifest.Entry) int64 {
+		return symlinks.FileTime(manifest.Item{Entry: file}, nil, d.Checkpoint.RecoveredAt(root.Version))
+	}
+	return entry.Kind == manifest.File && entry.Sum == d.File.Sum && (!d.Dated || timeIn(root, entry) == timeIn(d.Root, d.File))
 }
 
 // FailedSince reports whether the mirror has been seen to fail since a time.

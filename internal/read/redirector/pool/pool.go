@@ -5,7 +5,8 @@
 // See journal/redirector-liveness.md.
 //
 // Invariants:
-//   - A mirror is named only with a version in which the path has the very bytes asked for, by verified manifests.
+//   - A mirror is named only with a version in which the path has the very bytes asked for, by verified manifests,
+//     and the same time and signature if the client goes by those.
 //   - It has answered for that version within the last moment, and has every takedown that the redirector has.
 package pool
 

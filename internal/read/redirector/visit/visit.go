@@ -1,8 +1,14 @@
-// Package visit decides where one client's update ends and its next begins. It has no socket, disk or clock.
+// Package visit decides which version a client is given, and when it moves to a newer one. It has no socket, disk or clock.
 //
-// A package manager sends nothing that names its session. But each update asks once for each repository's entry point,
-// such as InRelease. So a round is a run of requests in which no entry point comes twice, and a visit ends only
-// between rounds, or after a long silence. See journal/visits.md for the rules that were tried.
+// A package manager sends nothing that names its command. Stale is allowed and mixed is not, so a visit remembers what it has read,
+// and moves only when:
+//
+//   - nobody can tell: all that it has read is the same in the newer version, except what is being asked for again at this moment;
+//   - it has been silent, with no answer unfinished;
+//   - it polls, which is the one guess: see [Round];
+//   - it is never quiet: see [Trail.isOverdue].
+//
+// journal/visits.md has the rules that were tried, and what no rule can do.
 package visit
 
 import (
@@ -11,163 +17,215 @@ import (
 )
 
 const (
-	// Pause is the silence after which a new round gets a new version. Machines that share an address
-	// keep one version for as long as their updates follow closer than that.
+	// Moment is how long a request is held for those that its client may have sent with it.
+	Moment = 500 * time.Millisecond
+	// Pause is how long nobody must have read a changed file, since another machine at the address may be halfway through its repository.
 	Pause = 3 * time.Second
-	// Patience is how long a visit may be stale while it waits for a Pause. The silence that it needs shrinks to nothing meanwhile.
+	// Patience is how long a stale visit waits for a Pause.
 	Patience = time.Minute
-	// Linger is the longest silence within a package manager's visit: dnf reads each repository's lists before it asks for the next.
+	// Linger is the longest silence within a visit.
 	Linger = 2 * time.Minute
-	// ShortLinger is that for any other client.
-	ShortLinger = 15 * time.Second
-	// MaxStale ends a visit whatever is asked for.
+	// MaxStale is the longest that a visit is stale, or waits for an answer that a dead redirector owes.
 	MaxStale = 30 * time.Minute
-	// shortestTimeout is just under pacman's. A retry comes at once, or after that.
-	shortestTimeout = 9 * time.Second
-	// longestStep is the longest silence that is likelier within a command than between two.
-	longestStep = 30 * time.Second
-	maxRound    = 128
+
+	// SlowestLink is that which is allowed for behind a proxy, in bytes a second.
+	SlowestLink = 25_000
+
+	// busyAsks is how often a file is asked for after [Patience] has run out, before its address counts as never quiet.
+	busyAsks = 50
+	// wideRound is so many entry points, asked for again at once, that they begin a round although their client can't ask for all at once.
+	// pacman and micromamba ask for five. dnf 5 asks for three, and may do so to check their signatures again.
+	wideRound = 4
+	// These bound a visit's size. One that has read more than it can list has read [anything].
+	maxReads = 64
+	maxFiles = 4
+	maxOwed  = 8
+	maxPath  = 512
+	// anything is the path of a read that differs in every version.
+	anything = ""
 )
 
-// A Request is what counts of a request for an index.
-type Request struct {
-	// Entry stands for the method and path of an entry point. It is 0 for any other index.
-	Entry uint32
-	// Doubles says that one update may ask for this twice in a row, as dnf does to check its copy and then to replace it.
-	Doubles bool
-	// Ordered says that each update asks for its entry points in the same order, as all but conda's do.
-	Ordered bool
-	// PackageManager says that the client is known to be one.
-	PackageManager bool
+// An Offer is the newest version.
+type Offer struct {
+	Version uint64
+	// Differs reports whether a path may give something else there than in an older version.
+	Differs func(path string, older uint64) bool
 }
 
 // A Visit is one client's, or that of all who share its address and User-Agent. The zero value is none.
+// A method that returns one shares no changed memory with its receiver.
 type Visit struct {
 	Version uint64
-	// Last is when the client was last heard from, and StaleSince when a request first found a newer version, if one has.
-	Last, StaleSince time.Time
-	// Round has this round's entry points, in order, and Gap is the longest silence before one of them but the first.
-	Round []uint32
-	Gap   time.Duration
-	// Earlier has what may be the start of the update in which this round began: the round that a long silence cut short,
-	// or the entry points before the one at which the last visit ended.
-	Earlier []uint32
-	// Repeated says that an entry point has come again. Until then the visit may be one long update, and [Patience] doesn't run out.
-	Repeated bool
-	// Doubled says that the last of Round has come twice.
-	Doubled bool
-	// Crowded says that a round has been ended by another entry point than its first, as when machines update at once.
-	// Rounds and updates may since be out of step.
-	Crowded bool
+	// Last is when the client was last heard from.
+	Last time.Time
+	Trail
 }
 
-// Next returns the visit after a request, given the newest version. It shares no changed memory with v.
-func (v Visit) Next(r Request, newest uint64, now time.Time) Visit {
-	quiet := max(now.Sub(v.Last), 0)
-	if v.StaleSince.IsZero() && newest > v.Version {
-		v.StaleSince = now
+// Ask returns the visit after a request. Its version is the answer's, unless it [Visit.Holds] the request.
+func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
+	if !v.Lasts(now) {
+		v = Visit{Version: max(offer.Version, v.Version), Last: now}
 	}
-	if v.isOutOfStep(r, quiet) {
-		v.Round, v.Earlier, v.Gap, v.Doubled, v.Repeated = v.Earlier, nil, 0, false, true
+	changed := v.changed(r, offer)
+	if len(changed) == 0 {
+		v = v.MovedTo(offer.Version)
 	}
-	if v.ends(r, quiet, now) {
-		var before []uint32 // dnf 5 repeats any repository within an update, so its place in the round shows nothing
-		if at := slices.Index(v.Round, r.Entry); at > 0 && r.Ordered && !r.Doubles && quiet <= Linger {
-			before = v.Round[:at]
-		}
-		v = Visit{Version: max(newest, v.Version), Earlier: before}
+	if r.Looks {
+		return v
 	}
-	v.Last = now
-	switch {
-	case r.Entry == 0:
-	case v.isDouble(r, quiet):
-		v.Doubled = true
-	case slices.Contains(v.Round, r.Entry):
-		v.Crowded = v.Crowded || r.Ordered && quiet < Pause && slices.Index(v.Round, r.Entry) > 0
-		v.Round, v.Earlier, v.Gap, v.Doubled, v.Repeated = []uint32{r.Entry}, nil, 0, false, true
-	// A new command may begin at another repository than the last did. Its later ones must not look like repeats.
-	case quiet > longestStep, len(v.Round) == 0:
-		v.Round, v.Earlier, v.Gap, v.Doubled = []uint32{r.Entry}, v.wholeRound(), 0, false
-	case len(v.Round) < maxRound:
-		v.Round, v.Gap, v.Doubled = append(slices.Clip(v.Round), r.Entry), max(v.Gap, quiet), false
+	v, quiet := v.at(now)
+	if v.settle(r.Path) {
+		v.Round.Broken = true // this is a retry
 	}
+	verdict, asks := stay, 0
+	if len(changed) > 0 {
+		v.Stale = max(v.Stale, 1)
+		asks = v.countAsk(r)
+		verdict = v.judge(r, changed, quiet, asks)
+	}
+	if verdict == force {
+		v.Round, v.Owed = Round{}, nil
+	}
+	if r.Role == Entry || !v.HasEntry() {
+		v.Round.add(r, quiet, asks, v.HasEntry())
+	}
+	if v.holdsAnother(r) {
+		v.Round.Company = together
+	}
+	switch i := v.find(r.Path); {
+	case verdict == move:
+		v = v.MovedTo(offer.Version)
+	case verdict == guess, verdict == force:
+		v = v.MovedTo(offer.Version)
+		v.Reads = slices.DeleteFunc(v.Reads, func(read Read) bool { return read.Path == anything || read.Quiet > Linger })
+	case verdict != stay && i >= 0:
+		v.Reads[i].Hold, v.Round.Due = Moment, v.Round.Due || verdict == holdAndGuess
+		return v
+	}
+	v.give(r)
 	return v
 }
 
-// isOutOfStep reports whether the round began in mid-update. It did if its first entry point now follows the earlier ones again, with no pause.
-// Otherwise every later round would begin there too, and the visit would end there. The update under way has asked for Earlier so far.
-func (v Visit) isOutOfStep(r Request, quiet time.Duration) bool {
-	from := len(v.Round) - len(v.Earlier)
-	return r.Ordered && quiet < Pause && len(v.Earlier) > 0 && from > 0 && r.Entry == v.Round[0] && slices.Equal(v.Round[from:], v.Earlier)
+// Holds reports whether the request that [Visit.Ask] has just had must wait, for a [Moment] or until the version changes, and then [Visit.Take].
+func (v Visit) Holds(r Request) bool {
+	i := v.find(r.Path)
+	return !r.Looks && i >= 0 && v.Reads[i].Hold == Moment
 }
 
-func (v Visit) ends(r Request, quiet time.Duration, now time.Time) bool {
-	var stale time.Duration
-	if !v.StaleSince.IsZero() {
-		stale = now.Sub(v.StaleSince)
+// Take returns the visit after a request that was held. Its version is the answer's.
+func (v Visit) Take(r Request, now time.Time) Visit {
+	v, _ = v.at(now)
+	if v.Stale > 0 {
+		v.Round.noteHold()
 	}
-	linger := ShortLinger
-	if r.PackageManager {
-		linger = Linger
-	}
-	switch {
-	case v.Version == 0, quiet > linger, stale > MaxStale:
-		return true
-	case r.Entry == 0, v.isDouble(r, quiet):
-		return false
-	}
-	// A silence that is no longer than one within an update shows no end.
-	within := max(Pause, v.Gap)
-	if v.Crowded && r.Doubles {
-		within = longestStep
-	} else if v.Crowded {
-		within = Pause
-	}
-	if !v.Repeated { // dnf 5 checks every repository, and may ask for one again after minutes of another's lists
-		stale = 0
-	}
-	if quiet.Seconds() < within.Seconds()*(1-stale.Seconds()/Patience.Seconds()) {
-		return false
-	}
-	return slices.Contains(v.Round, r.Entry) || v.Crowded && quiet >= Pause
-}
-
-// isDouble reports whether a request is the second of a [Request.Doubles], or a retry after an answer was lost.
-func (v Visit) isDouble(r Request, quiet time.Duration) bool {
-	if v.Doubled || len(v.Round) == 0 || v.Round[len(v.Round)-1] != r.Entry {
-		return false
-	}
-	// With only this repository in the round, a repeat more likely begins another command.
-	mayRetry := r.Ordered && len(v.Round) > 1 && !v.Crowded
-	if quiet < Pause {
-		return r.Doubles || mayRetry
-	}
-	return mayRetry && (r.Doubles || quiet >= shortestTimeout)
-}
-
-// Lost returns the visit once its version is found to be gone, after it has taken a request. Only an update that begins with
-// that request gets the newest version. Any other keeps the lost one, and so fails, until the command is run again.
-func (v Visit) Lost(r Request, newest uint64, now time.Time) Visit {
-	v.Round, v.Earlier = v.wholeRound(), nil
-	if slices.Equal(v.Round, []uint32{r.Entry}) {
-		return Visit{}.Next(r, newest, now)
-	}
+	v.give(r)
 	return v
 }
 
-// wholeRound returns the entry points that the update under way may have asked for.
-func (v Visit) wholeRound() []uint32 {
-	earlier := slices.DeleteFunc(slices.Clone(v.Earlier), func(entry uint32) bool { return slices.Contains(v.Round, entry) })
-	return append(earlier[:min(len(earlier), maxRound-len(v.Round))], v.Round...)
+// Sending returns the visit while a long answer is being sent.
+func (v Visit) Sending(path string, now time.Time) Visit {
+	if !v.Lasts(now) {
+		return v
+	}
+	v, _ = v.at(now)
+	v.settle(path)
+	v.Owed = append(v.Owed[max(len(v.Owed)-maxOwed+1, 0):], clip(path))
+	return v
 }
 
-// Touched returns the visit with the client heard from again, unless it is over.
-func (v Visit) Touched(now time.Time) Visit {
+// Sent returns the visit after an answer has ended, whole or not.
+func (v Visit) Sent(path string, whole bool, now time.Time) Visit {
+	if !v.Lasts(now) {
+		return v
+	}
+	v, _ = v.at(now)
+	if v.settle(path); !whole {
+		v.Round.Broken = true
+	}
+	v.touch(path)
+	return v
+}
+
+// Proxied returns the visit after a proxy has taken in so many bytes of an index. When the client has them all can't be seen.
+func (v Visit) Proxied(bytes int64, now time.Time) Visit {
 	if v.Lasts(now) {
-		v.Last = now
+		v, _ = v.at(now)
+		v.Buffered = min(v.Buffered+time.Duration(bytes/SlowestLink)*time.Second, MaxStale)
 	}
 	return v
 }
 
-// Lasts reports whether any request could still continue the visit.
-func (v Visit) Lasts(now time.Time) bool { return v.Version != 0 && now.Sub(v.Last) <= Linger }
+// Lost returns the visit once its version is found to be gone, after it has taken a request. That request gets the newest version
+// only if the client has been given nothing else, or has since been refused it. Otherwise the visit keeps the lost one, and the command fails.
+func (v Visit) Lost(r Request, offer Offer, now time.Time) Visit {
+	v.Reads = slices.DeleteFunc(slices.Clone(v.Reads), func(read Read) bool {
+		return read.Path == r.Path || read.Quiet > Linger || read.Role == File && r.Role == File
+	})
+	if len(v.Reads) == 0 {
+		return Visit{}.Ask(r, offer, now)
+	}
+	return v
+}
+
+// MovedTo returns the visit at a newer version.
+func (v Visit) MovedTo(version uint64) Visit {
+	if version > v.Version {
+		v.Version, v.Stale, v.Reads, v.Round.Due = version, 0, slices.Clone(v.Reads), false
+		for i := range v.Reads {
+			v.Reads[i].Asks = 0
+		}
+	}
+	return v
+}
+
+// until returns when the visit ends, if nothing more is heard.
+func (v Visit) until() time.Time {
+	if len(v.Owed) > 0 {
+		return v.Last.Add(MaxStale)
+	}
+	return v.Last.Add(min(v.Buffered+Linger, MaxStale))
+}
+
+// Lasts reports whether a request would continue the visit.
+func (v Visit) Lasts(now time.Time) bool { return v.Glance().Lasts(now) }
+
+// A Glance is the little of a visit that a request for a package needs.
+type Glance struct {
+	Version     uint64
+	Last, Until time.Time
+	HasEntry    bool
+}
+
+// Glance returns that of the visit.
+func (v Visit) Glance() Glance { return Glance{v.Version, v.Last, v.until(), v.HasEntry()} }
+
+// Lasts is [Visit.Lasts].
+func (g Glance) Lasts(now time.Time) bool { return g.Version != 0 && !now.After(g.Until) }
+
+// at returns a copy of the visit, as of a new request, and the silence before that.
+func (v Visit) at(now time.Time) (_ Visit, quiet time.Duration) {
+	quiet = max(now.Sub(v.Last), 0)
+	v.Last, v.Reads, v.Owed = now, slices.Clone(v.Reads), slices.Clone(v.Owed)
+	v.Buffered = max(v.Buffered-quiet, 0)
+	if v.Stale > 0 {
+		v.Stale += quiet
+	}
+	for i := range v.Reads {
+		v.Reads[i].Quiet += quiet
+		v.Reads[i].Hold = max(v.Reads[i].Hold-quiet, 0)
+	}
+	return v, quiet
+}
+
+// changed returns the paths of the reads that a request's answer might not agree with, if it came from the newest version.
+func (v Visit) changed(r Request, offer Offer) (paths []string) {
+	if offer.Version <= v.Version {
+		return nil
+	}
+	for _, read := range v.Reads {
+		if (read.Role != File || r.Role != File) && (read.Path == anything || offer.Differs(read.Path, v.Version)) {
+			paths = append(paths, read.Path)
+		}
+	}
+	return paths
+}

@@ -1,173 +1,162 @@
 package visit
 
 import (
-	"math/rand/v2"
+	"errors"
+	"flag"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
-// A step is a request, after a silence.
-type step struct {
-	after time.Duration
-	Request
+var commands = flag.Int("commands", 2000, "how many commands each tool runs in each life of the model")
+
+const second, minute = time.Second, time.Minute
+
+// lives each say how many commands in 10,000 may be mixed, and how stale one may be.
+var lives = []struct {
+	life
+	mixed   int
+	stalest time.Duration
+}{
+	{life{name: "polls", leastRest: 4 * second, mostRest: 100 * second, publishes: 5 * minute, plain: true}, 0, 4 * minute},
+	{life{name: "polls and reads slowly", leastRest: 4 * second, mostRest: 100 * second, publishes: 5 * minute, plain: true, slow: 1}, 0, MaxStale / 2},
+	{life{name: "never rests", leastRest: second / 10, mostRest: 2 * second, publishes: 5 * second, whole: true, plain: true, proxied: true}, 0, 4 * minute},
+	{hard(life{name: "errors and prompts"}), 0, MaxStale},
+	// See TestKnownACommandThatLooksLikeAPollIsMixed.
+	{hard(life{name: "and stalls", stalls: 0.2}), 5, MaxStale},
+	{hard(life{name: "and stalls by a proxy", stalls: 0.2, proxied: true}), 20, MaxStale},
+	{hard(life{name: "and other repositories", others: 0.5}), 15, MaxStale},
+	{hard(life{name: "all that by a proxy", stalls: 0.2, others: 0.5, proxied: true}), 25, MaxStale},
+
+	{life{name: "shared, every 10 s", arrivals: 10 * second, publishes: 5 * minute, plain: true}, 10, 3 * minute},
+	{life{name: "shared, every 10 s, slowly", arrivals: 10 * second, publishes: 5 * minute, plain: true, slow: 1}, 200, MaxStale / 2},
+	{life{name: "shared, every second", arrivals: second, publishes: 5 * minute, plain: true}, 50, 3 * minute},
+	{life{name: "shared, every second, by a proxy", arrivals: second, publishes: 5 * minute, plain: true, proxied: true}, 50, 3 * minute},
 }
 
-func entry(after time.Duration, id uint32) step {
-	return step{after, Request{Entry: id, Ordered: true, PackageManager: true}}
+// hard gives a life any rest at all, a version every 10 s, and every recorded error.
+func hard(l life) life {
+	l.leastRest, l.mostRest, l.publishes, l.slow = second/10, 10*minute, 10*second, 0.3
+	return l
 }
 
-func list(after time.Duration) step { return entry(after, 0) }
-
-func repomd(after time.Duration, id uint32) step {
-	return step{after, Request{Entry: id, Doubles: true, Ordered: true, PackageManager: true}}
-}
-
-const moment = 20 * time.Millisecond
-
-// A rechecker's "A B C A" can't be told from the start of its next update, so it is promised nothing unless it pauses between them.
-const (
-	rechecker     = "a tool that checks all repositories, and then fetches one"
-	slowRechecker = rechecker + " after 100 s of another's lists"
-)
-
-// updates make one command's requests, as each tool sends them.
-var updates = map[string]func(*rand.Rand) []step{
-	"apt": func(*rand.Rand) []step {
-		return []step{entry(0, 1), entry(moment, 2), list(5 * time.Second), list(moment)}
-	},
-	"dnf": func(r *rand.Rand) (steps []step) {
-		for id := range uint32(3) {
-			steps = append(steps, repomd(time.Duration(r.IntN(2)*int(id))*10*time.Second, id+1))
-			if r.IntN(2) == 0 {
-				steps = append(steps, repomd(moment, id+1), list(moment))
-			}
-		}
-		return steps
-	},
-	rechecker: func(r *rand.Rand) []step {
-		return []step{repomd(0, 1), repomd(moment, 2), repomd(moment, 3), repomd(moment, r.Uint32N(3)+1), list(moment)}
-	},
-	slowRechecker: func(r *rand.Rand) []step {
-		steps := []step{repomd(0, 1), repomd(moment, 2), repomd(moment, 3)}
-		for range 100 {
-			steps = append(steps, list(time.Second))
-		}
-		return append(steps, repomd(moment, r.Uint32N(3)+1), list(moment))
-	},
-	"micromamba": func(r *rand.Rand) (steps []step) {
-		for _, id := range r.Perm(3) {
-			steps = append(steps, step{moment, Request{Entry: uint32(id + 1), PackageManager: true}})
-		}
-		return steps
-	},
-}
-
-// A version comes each second.
-func newestAt(now time.Time) uint64 { return uint64(now.Unix()) }
-
-func TestALoneClientsUpdateHasOneVersionThatIsNeverVeryStale(t *testing.T) {
-	for tool, update := range updates {
-		for _, gap := range []time.Duration{time.Millisecond, time.Second, 4 * time.Second, 40 * time.Second, time.Hour} {
-			if (tool == rechecker || tool == slowRechecker) && gap < Pause {
-				continue
-			}
-			random, now := rand.New(rand.NewPCG(1, 1)), time.Unix(1000, 0)
-			var v Visit
-			for n := range 2000 {
-				now = now.Add(gap)
-				var version uint64
-				for i, s := range update(random) {
-					now = now.Add(s.after)
-					v = v.Next(s.Request, newestAt(now), now)
-					if i == 0 {
-						version = v.Version
-						if stale := time.Duration(newestAt(now)-version) * time.Second; stale > 2*Patience {
-							t.Fatalf("%s every %v: update %d is %v stale", tool, gap, n, stale)
-						}
-					}
-					if v.Version != version {
-						t.Fatalf("%s every %v: request %d of update %d has another version", tool, gap, i, n)
-					}
+func TestRecordedCommandsAreWholeAndFresh(t *testing.T) {
+	tools := loadTools(t)
+	for _, l := range lives {
+		t.Run(l.name, func(t *testing.T) {
+			t.Parallel()
+			for _, tool := range tools {
+				o := run(tool, l.life, &current{}, *commands)
+				report := t.Logf
+				if o.mixed*10_000 > l.mixed*o.commands || o.stalest > l.stalest {
+					report = t.Errorf
 				}
+				report("%s: %d of %d mixed, and %d stale, by %v at most", tool.name, o.mixed, o.commands, o.stale, o.stalest.Round(second))
 			}
+		})
+	}
+}
+
+// A client asks one visit for things. Each version changes every file but "same".
+type client struct {
+	*testing.T
+	Visit
+	now      time.Time
+	newest   uint64
+	overlaps bool
+}
+
+func newClient(t *testing.T, overlaps bool) *client {
+	return &client{T: t, now: time.Unix(1e9, 0), newest: 1, overlaps: overlaps}
+}
+
+func (c *client) offer() Offer {
+	return Offer{c.newest, func(path string, _ uint64) bool { return path != "same/entry" }}
+}
+
+func (c *client) ask(after time.Duration, r Request) uint64 {
+	c.now = c.now.Add(after)
+	if c.Visit = c.Ask(r, c.offer(), c.now); c.Holds(r) {
+		c.now = c.now.Add(Moment)
+		c.Visit = c.Take(r, c.now)
+	}
+	return c.Version
+}
+
+func (c *client) entry(after time.Duration, repository string) uint64 {
+	return c.ask(after, Request{Path: repository + "/entry", Role: Entry, Overlaps: c.overlaps})
+}
+
+func (c *client) want(want, got uint64) {
+	if c.Helper(); got != want {
+		c.Errorf("it gets version %d; want %d", got, want)
+	}
+}
+
+func TestAVisitMovesWhenNobodyCanTell(t *testing.T) {
+	c := newClient(t, true)
+	c.entry(0, "same")
+	c.newest++
+	c.want(2, c.entry(0, "a"))
+	c.newest++
+	c.want(2, c.entry(Pause-1, "a")) // another machine may be about to read its lists
+	c.want(2, c.ask(Pause, Request{Path: "a/list"}))
+	c.want(3, c.entry(Pause, "a"))
+}
+
+func TestACommandForOtherRepositoriesIsNotSplit(t *testing.T) {
+	for _, overlaps := range []bool{false, true} {
+		c := newClient(t, overlaps)
+		c.entry(0, "b")
+		c.want(1, c.entry(5*second, "a"))
+		c.newest++
+		c.want(1, c.entry(40*second, "b"))
+	}
+}
+
+func TestAnAnswerThatIsOwedIsNoSilence(t *testing.T) {
+	for silence, want := range map[time.Duration]uint64{MaxStale: 1, MaxStale + 1: 2} {
+		c := newClient(t, false)
+		c.entry(0, "a")
+		c.Visit = c.Sending("a/list", c.now)
+		c.newest++
+		c.want(want, c.entry(silence, "b"))
+	}
+}
+
+func TestALookDoesNotKeepAVisit(t *testing.T) {
+	c := newClient(t, false)
+	c.entry(0, "a")
+	c.newest++
+	c.want(1, c.ask(Linger, Request{Path: "a/entry", Role: Entry, Looks: true}))
+	c.want(2, c.ask(1, Request{Path: "a/entry", Role: Entry, Looks: true}))
+}
+
+func TestAVisitThatNeverRepeatsOrRestsIsSmallAndMovesInTheEnd(t *testing.T) {
+	for _, path := range []func(time.Time) string{time.Time.String, func(time.Time) string { return "a/list" }} {
+		c := newClient(t, false)
+		c.entry(0, "a")
+		c.newest++
+		for range MaxStale / second {
+			c.want(1, c.ask(second, Request{Path: path(c.now)}))
 		}
-	}
-}
-
-func TestAnUpdateAfterAPauseGetsTheNewestVersion(t *testing.T) {
-	now := time.Unix(1000, 0)
-	v := Visit{}.Next(entry(0, 1).Request, 1, now).Next(entry(0, 2).Request, 1, now)
-	for after, want := range map[time.Duration]uint64{Pause - 1: 1, Pause: 2} {
-		if got := v.Next(entry(0, 1).Request, 2, now.Add(after)).Version; got != want {
-			t.Errorf("after %v it gets version %d", after, got)
+		if len(c.Reads) > maxReads+1 {
+			t.Errorf("it has %d reads", len(c.Reads))
 		}
+		c.want(2, c.ask(2*second, Request{Path: path(c.now)}))
 	}
 }
 
-func TestACommandThatAddsARepositoryIsNotSplit(t *testing.T) {
-	now := time.Unix(1000, 0)
-	v := Visit{}.Next(repomd(0, 2).Request, 1, now)
-	for _, between := range []time.Duration{20 * time.Second, time.Minute} {
-		first := v.Next(repomd(0, 1).Request, 2, now.Add(between))
-		if second := first.Next(repomd(0, 2).Request, 2, now.Add(between+10*time.Second)); second.Version != first.Version {
-			t.Errorf("after %v it gets versions %d and %d", between, first.Version, second.Version)
-		}
+// The commands are "b", at once "a b", and the second takes 5 s to read a. The same requests are also "b a", and 5 s later "b a".
+func TestKnownACommandThatLooksLikeAPollIsMixed(t *testing.T) {
+	c := newClient(t, false)
+	c.entry(0, "b")
+	first := c.entry(Moment/2, "a")
+	c.newest++
+	var fault error
+	if c.entry(5*second, "b") != first {
+		fault = errors.New("the second command has two versions")
 	}
-}
-
-func TestABusyAddressIsStaleForAMinuteAtMost(t *testing.T) {
-	var v Visit
-	for now := time.Unix(1000, 0); now.Unix() < 2000; now = now.Add(time.Millisecond) {
-		v = v.Next(entry(0, uint32(now.UnixMilli()%3+1)).Request, newestAt(now), now)
-		if stale := time.Duration(newestAt(now)-v.Version) * time.Second; stale > Patience+time.Second {
-			t.Fatalf("it is %v stale", stale)
-		}
-	}
-}
-
-func TestAfterUpdatesHaveOverlappedTheNextOneIsNotSplit(t *testing.T) {
-	now := time.Unix(1000, 0)
-	var v Visit
-	for _, id := range []uint32{1, 2, 3, 1, 2, 1, 3, 2, 3} {
-		v = v.Next(entry(0, id).Request, 1, now)
-	}
-	if got := v.Next(entry(0, 1).Request, 2, now.Add(Pause)).Version; got != 2 {
-		t.Errorf("it begins with version %d", got)
-	}
-}
-
-func TestARetryAfterALostAnswerContinuesTheUpdate(t *testing.T) {
-	now := time.Unix(1000, 0)
-	v := Visit{}.Next(entry(0, 1).Request, 1, now).Next(entry(0, 2).Request, 1, now)
-	if got := v.Next(entry(0, 2).Request, 2, now.Add(time.Minute)).Version; got != 1 {
-		t.Errorf("it gets version %d", got)
-	}
-}
-
-// After a stall between two entry points, as at a frozen redirector, a round may begin at the second.
-func TestUpdatesAfterAStalledOneAreNotSplit(t *testing.T) {
-	for name, stalled := range map[string][]step{
-		"alone":          {entry(0, 1), entry(40*time.Second, 2)},
-		"beside another": {entry(0, 1), entry(time.Second, 1), entry(moment, 2), entry(moment, 3), entry(20*time.Second, 2)},
-	} {
-		for _, gap := range []time.Duration{time.Second, 5 * time.Second, 20 * time.Second} {
-			now := time.Unix(1000, 0)
-			var v Visit
-			ask := func(s step) uint64 {
-				now = now.Add(s.after)
-				v = v.Next(s.Request, newestAt(now), now)
-				return v.Version
-			}
-			for _, s := range append(stalled, entry(moment, 3)) {
-				ask(s)
-			}
-			for n := range 300 {
-				first, second, third := ask(entry(gap, 1)), ask(entry(moment, 2)), ask(entry(moment, 3))
-				if first != second || first != third || newestAt(now)-first > 120 {
-					t.Errorf("%s, every %v: update %d has versions %d, %d and %d of %d", name, gap, n, first, second, third, newestAt(now))
-					break
-				}
-			}
-		}
-	}
+	testbug.Known(t, "command-that-looks-like-a-poll-is-mixed", fault)
 }

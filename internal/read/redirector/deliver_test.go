@@ -1,0 +1,86 @@
+package redirector
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+func TestPacmanIsSentOnlyWhereThePackageHasItsSignature(t *testing.T) {
+	const file = "demo-1-1-any.pkg.tar.zst"
+	for name, before := range map[string]testrepo.Files{"replaced": {file: "demo", file + ".sig": "old"}, "added": {file: "demo"}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(s *site) {
+				s.Publish(before, s.a, s.b)
+				s.List(s.b)
+				s.start()
+				s.wantStatus(http.StatusFound, "/"+file, "User-Agent", "pacman/6 first")
+				s.Publish(testrepo.Files{file + ".sig": "new"}, s.a)
+				settle()
+				s.wantBody("demo", "/"+file, pacman...)
+				s.wantStatus(http.StatusFound, "/"+file, dnf...)
+			})
+		})
+	}
+}
+
+func TestAClientThatMayGoByAFilesTimeIsSentOnlyWhereItHasThatTime(t *testing.T) {
+	simulate(t, func(s *site) {
+		for _, text := range []string{"bad", "lib 1"} {
+			time.Sleep(2 * time.Second)
+			s.Publish(testrepo.Files{"pool/lib_1.deb": text}, s.a)
+		}
+		s.List(s.b)
+		s.start()
+		settle()
+		s.wantBody("lib 1", "/pool/lib_1.deb", "If-Modified-Since", time.Now().Add(-2*spreadFor-time.Second).UTC().Format(http.TimeFormat))
+		s.wantStatus(http.StatusFound, "/pool/lib_1.deb", as(1)...)
+	})
+}
+
+// withoutTLS lets a test's mirror have an https:// URL.
+type withoutTLS struct{ http.RoundTripper }
+
+func (w withoutTLS) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.URL.Scheme = "http"
+	return w.RoundTripper.RoundTrip(r)
+}
+
+func TestAptThatCameByHTTPIsNotSentToHTTPS(t *testing.T) {
+	simulate(t, func(s *site) {
+		secure := s.b.Alias()
+		secure.URL = strings.Replace(secure.URL, "http:", "https:", 1)
+		s.List(secure)
+		s.config.HTTPClient = &http.Client{Transport: withoutTLS{s.HTTPClient.Transport}}
+		s.start()
+		settle()
+		s.wantHolders("/pool/app_1.deb", holders{secure: 1})
+		s.wantBody("app 1", "/pool/app_1.deb", as(1)...)
+		s.config.HTTPSOnly = true
+		s.start()
+		settle()
+		s.wantStatus(http.StatusFound, "/pool/app_1.deb", as(2)...)
+	})
+}
+
+func TestIndexesOutlastAnOriginThatDiesAheadOfTheMirrors(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.wantBody("1\n", "/-/latest")
+		s.Publish(testrepo.Files{"a/InRelease": "only at the origin", "a/Packages": testrepo.Binary(1, 1<<20)})
+		settle()
+		s.Origin.Stop()
+		for range 2 {
+			settle()
+			s.wantBody("only at the origin", "/a/InRelease", as(1)...)
+			s.wantStatus(http.StatusOK, "/a/Packages", as(1)...)
+			s.wantBody("1", "/b/InRelease", as(1)...)
+			s.wantStatus(http.StatusFound, "/pool/lib_1.deb", as(1)...)
+			s.start()
+		}
+	})
+}

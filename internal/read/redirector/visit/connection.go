@@ -1,0 +1,28 @@
+package visit
+
+import "slices"
+
+// A Connection is one of apt's or pacman's, with no proxy between. It belongs to one command, so it keeps to that command's version
+// when the visit moves on a guess, or for another machine at the address. The zero value has been given nothing.
+type Connection struct {
+	version uint64
+	entries []string
+}
+
+// Choose returns the version for a request, given the visit's.
+func (c *Connection) Choose(r Request, visit Offer) uint64 {
+	if r.Role == Entry && slices.Contains(c.entries, r.Path) { // no command asks twice, so something is passing on those of many
+		*c = Connection{}
+	}
+	if visit.Version > c.version && !slices.ContainsFunc(c.entries, func(path string) bool { return visit.Differs(path, c.version) }) {
+		c.version = visit.Version
+	}
+	return c.version
+}
+
+// Gave notes that a request has been answered.
+func (c *Connection) Gave(r Request) {
+	if r.Role == Entry && !r.Looks && len(c.entries) < maxReads && len(r.Path) <= maxPath {
+		c.entries = append(c.entries, r.Path)
+	}
+}

@@ -1,0 +1,48 @@
+package visit
+
+import (
+	"path"
+	"strings"
+
+	"github.com/harborline/slipway/internal/format/filename"
+)
+
+// A Role is what a file is to the client that asks for it.
+type Role uint8
+
+const (
+	// Index must agree with all else that the client reads.
+	Index Role = iota
+	// Entry is an index at which a repository begins. It changes whenever another index beneath its folder does, and so stands for them.
+	Entry
+	// File must agree with indexes, such as its signature, but not with other files.
+	File
+)
+
+// A Request is what counts of one.
+type Request struct {
+	Path string
+	Role Role
+	// Looks says that the client keeps nothing of the answer, as with HEAD.
+	Looks bool
+	// Overlaps says that the client may ask for several entry points at once. Any other asks for each in turn.
+	Overlaps bool
+}
+
+// From fills in what is known of a client's habits. loose says that it is a plain downloader, and asks for no repository's index.
+func (r Request) From(method, agent string, kind filename.Kind, loose bool) Request {
+	isHead, name := method == "HEAD", path.Base(r.Path)
+	switch {
+	case kind == filename.EntryPoint && strings.HasPrefix(agent, "ZYpp "):
+		// zypper begins each reading of a repository with HEAD, and has the signature before it gets the file.
+		if isHead {
+			r.Role, isHead = Entry, false
+		}
+	case kind == filename.EntryPoint:
+		r.Role, r.Overlaps = Entry, name != "InRelease" && name != "Release"
+	case kind == filename.Package, kind == filename.Other && loose:
+		r.Role = File
+	}
+	r.Looks = r.Looks || isHead
+	return r
+}

@@ -1,0 +1,107 @@
+package visit
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Trail is what a visit has done. Its durations count up to [Visit.Last], so it needs no clock to travel.
+type Trail struct {
+	Reads []Read `json:"reads,omitempty"`
+	// Owed has the paths whose answers are taking long, and aren't known to have ended.
+	Owed []string `json:"owed,omitempty"`
+	// Buffered is how much longer the client may be reading answers that a proxy has taken in for it.
+	Buffered time.Duration `json:"buffered,omitempty"`
+	// Stale is how long a changed read has kept the visit from the newest version.
+	Stale time.Duration `json:"stale,omitempty"`
+	Round Round         `json:"round,omitzero"`
+}
+
+// A Read is a file that the command under way may have read.
+type Read struct {
+	Path string `json:"path"`
+	Role Role   `json:"role,omitempty"`
+	// Quiet is the time since it, or anything that it stands for, was given.
+	Quiet time.Duration `json:"quiet,omitempty"`
+	// Hold is how much longer a request for it is being held.
+	Hold time.Duration `json:"hold,omitempty"`
+	// Asks counts the requests for it since [Patience] ran out.
+	Asks int `json:"asks,omitempty"`
+}
+
+// Unknown is the trail of a visit of which only the version is known.
+func Unknown() Trail { return Trail{Reads: []Read{{Path: anything}}} }
+
+// HasEntry reports whether the client has asked for an entry point, which makes it a package manager.
+func (t Trail) HasEntry() bool {
+	return slices.ContainsFunc(t.Reads, func(read Read) bool { return read.Role == Entry })
+}
+
+func (t Trail) find(path string) int {
+	return slices.IndexFunc(t.Reads, func(read Read) bool { return read.Path == path })
+}
+
+func (t Trail) holdsAnother(r Request) bool {
+	return slices.ContainsFunc(t.Reads, func(read Read) bool { return read.Hold > 0 && read.Path != r.Path })
+}
+
+// covers reports whether a read is of a file, or of the entry point beneath whose folder that is.
+func (read Read) covers(file string) bool {
+	folder, _ := path.Split(read.Path)
+	return read.Path == file || read.Role == Entry && strings.HasPrefix(file, folder)
+}
+
+// standsFor reports whether an entry point that has been read stands for another file.
+func (t Trail) standsFor(r Request) bool {
+	return r.Role != Entry && slices.ContainsFunc(t.Reads, func(read Read) bool { return read.Role == Entry && read.covers(r.Path) })
+}
+
+// touch notes that a file is being read, and so its repository.
+func (t *Trail) touch(file string) {
+	for i, read := range t.Reads {
+		if read.covers(file) {
+			t.Reads[i].Quiet = 0
+		}
+	}
+}
+
+// give notes that a request is being answered.
+func (t *Trail) give(r Request) {
+	if t.standsFor(r) {
+		t.touch(r.Path)
+		return
+	}
+	i := t.find(r.Path)
+	if i < 0 {
+		i = t.add(Read{Path: r.Path, Role: r.Role})
+	}
+	t.Reads[i].Quiet, t.Reads[i].Hold = 0, 0
+}
+
+// add returns the place of a new read. Only the last few files are kept, since a signature soon follows its file.
+func (t *Trail) add(read Read) int {
+	isFile := func(read Read) bool { return read.Role == File }
+	if files := len(t.Reads) - len(slices.DeleteFunc(slices.Clone(t.Reads), isFile)); isFile(read) && files >= maxFiles {
+		oldest := slices.IndexFunc(t.Reads, isFile)
+		t.Reads = slices.Delete(t.Reads, oldest, oldest+1)
+	}
+	if len(t.Reads) >= maxReads || len(read.Path) > maxPath {
+		if i := t.find(anything); i >= 0 {
+			return i
+		}
+		read = Read{Path: anything}
+	}
+	t.Reads = append(t.Reads, read)
+	return len(t.Reads) - 1
+}
+
+// settle forgets any answer that is owed for a path, and reports whether there was one.
+func (t *Trail) settle(path string) bool {
+	before := len(t.Owed)
+	t.Owed = slices.DeleteFunc(t.Owed, func(owed string) bool { return owed == clip(path) })
+	return len(t.Owed) < before
+}
+
+func clip(path string) string { return path[:min(len(path), maxPath)] }

@@ -1,0 +1,187 @@
+package redirector
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/filename"
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/read/redirector/peers"
+	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/serve"
+)
+
+const (
+	// compareWithin bounds the comparisons for one request. Whatever is left counts as changed.
+	compareWithin = time.Second
+	// lookEvery is how often a held request looks whether its visit has moved.
+	lookEvery = 10 * time.Millisecond
+)
+
+var (
+	errVisitGone = serve.Refusal(http.StatusGone, "the version with which this update began is gone: run the update again")
+	errShards    = serve.Refusal(http.StatusNotFound, "mamba would keep this index for a day, beside newer ones: it gets repodata.json instead")
+)
+
+// readInVisit answers from the version of the client's visit.
+func (t *treeHandler) readInVisit(r *request) error {
+	if r.keepsShards() && t.hasWholeIndex(r) {
+		return errShards
+	}
+	asked := r.forVisit()
+	connection := new(visit.Connection)
+	if r.hasOwnConnection() {
+		connection = serve.OfConnection[visit.Connection](r.Exchange)
+	}
+	from, err := t.findInVisit(r, asked, connection)
+	if err == nil {
+		err = r.CheckLostRelease(from.root, r.path)
+	}
+	if err != nil {
+		t.noteSent(r, false)
+		return err
+	}
+	if err = t.answer(r, from); err == nil {
+		connection.Gave(asked)
+	}
+	return err
+}
+
+// hasWholeIndex reports whether a sharded index has a plain one beside it.
+func (t *treeHandler) hasWholeIndex(r *request) bool {
+	return slices.ContainsFunc([]string{"repodata.json.zst", "repodata.json"}, func(name string) bool {
+		entry, err := t.basisIn(r.Context(), t.offer.version(), path.Join(path.Dir(r.path), name))
+		return err == nil && entry.Kind == manifest.File
+	})
+}
+
+func (t *treeHandler) findInVisit(r *request, asked visit.Request, connection *visit.Connection) (source, error) {
+	ctx := r.Context()
+	v, err := t.enter(ctx, r.key, asked, func(v visit.Visit, offer visit.Offer) visit.Visit { return v.Ask(asked, offer, time.Now()) })
+	if err != nil {
+		return source{}, err
+	}
+	version := connection.Choose(asked, t.offerOf(ctx, v.Version))
+	from, err := t.findIn(ctx, version, r)
+	switch {
+	case errors.Is(err, errExpired) && version == v.Version:
+		// A recovery has given the version up, or the retention is of minutes.
+		v, err = t.enter(ctx, r.key, asked, func(v visit.Visit, offer visit.Offer) visit.Visit {
+			if v.Version == version {
+				return v.Lost(asked, offer, time.Now())
+			}
+			return v
+		})
+		if err != nil {
+			return source{}, err
+		}
+		if next := connection.Choose(asked, t.offerOf(ctx, v.Version)); next != version {
+			return t.findIn(ctx, next, r)
+		}
+		return source{}, errVisitGone
+	case errors.Is(err, errExpired):
+		return source{}, errVisitGone
+	case err != nil, from.entry.Kind != manifest.Absent:
+		return from, err
+	case filename.IsVersioned(r.path):
+		from, err = t.findVersioned(ctx, r)
+	case !v.HasEntry() && r.client != packageManager && t.offer.version() > version:
+		from, err = t.findIn(ctx, t.offer.version(), r)
+	}
+	if err == nil && from.entry.Kind != manifest.Absent && from.root.Version > version {
+		// A file that is new has a signature that is new.
+		_, err = t.enter(ctx, r.key, asked, func(v visit.Visit, _ visit.Offer) visit.Visit { return v.MovedTo(from.root.Version) })
+	}
+	return from, err
+}
+
+// enter changes a visit for a request, and holds that for as long as the visit says.
+func (t *treeHandler) enter(ctx context.Context, key peers.Key, asked visit.Request, change func(visit.Visit, visit.Offer) visit.Visit) (visit.Visit, error) {
+	v, err := t.group.Update(ctx, key, func(v visit.Visit, newest uint64) visit.Visit { return change(v, t.offerOf(ctx, newest)) })
+	if err == nil && v.Holds(asked) {
+		for began := time.Now(); time.Since(began) < visit.Moment && t.group.Peek(key).Version <= v.Version; {
+			if !delay.For(ctx, lookEvery) {
+				break
+			}
+		}
+		v, err = t.group.Update(ctx, key, func(v visit.Visit, _ uint64) visit.Visit { return v.Take(asked, time.Now()) })
+	}
+	if err != nil {
+		return v, serve.Unavailable(err)
+	}
+	return v, nil
+}
+
+// offerOf lets a visit compare what it has read with a version.
+func (t *treeHandler) offerOf(ctx context.Context, version uint64) visit.Offer {
+	deadline := time.Now().Add(compareWithin)
+	return visit.Offer{Version: version, Differs: func(file string, older uint64) bool {
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		old, errOld := t.basisIn(ctx, older, file)
+		next, errNext := t.basisIn(ctx, version, file)
+		return errOld != nil || errNext != nil || old.Kind != next.Kind || old.Sum != next.Sum || old.Kind == manifest.Dir && old.Tree != next.Tree
+	}}
+}
+
+// basisIn returns the entry on which a client relies once it has asked for a path. Without a Release, apt reads any list in the folder.
+func (t *treeHandler) basisIn(ctx context.Context, version uint64, file string) (manifest.Entry, error) {
+	root, err := t.offer.root(ctx, version)
+	if err != nil {
+		return manifest.Entry{}, err
+	}
+	entry, err := t.manifests.Find(ctx, root, file)
+	if folder, name := path.Split(file); err == nil && entry.Kind == manifest.Absent && name == "Release" {
+		return t.manifests.Find(ctx, root, folder)
+	}
+	return entry, err
+}
+
+// answer delivers a file, and tells any visit of an answer that takes long or fails. Neither is a silence.
+func (t *treeHandler) answer(r *request, from source) (err error) {
+	key, file := r.key, r.path
+	sending, stop := context.WithCancel(context.Background())
+	var renewing sync.WaitGroup
+	renewing.Add(1)
+	long := time.AfterFunc(visit.Moment/2, func() {
+		defer renewing.Done()
+		for again := true; again; again = delay.For(sending, visit.Linger/2) {
+			t.post(key, func(v visit.Visit) visit.Visit { return v.Sending(file, time.Now()) })
+		}
+	})
+	whole := false // as it stays if the answer is cut off by a panic
+	defer func() {
+		stop()
+		wasLong := !long.Stop()
+		if wasLong {
+			renewing.Wait()
+		}
+		if wasLong || !whole {
+			t.noteSent(r, whole)
+		}
+		if sent := r.Sent(); sent >= visit.SlowestLink && r.isProxied() && !r.isDownload() {
+			t.post(key, func(v visit.Visit) visit.Visit { return v.Proxied(sent, time.Now()) })
+		}
+	}()
+	err = t.files.deliver(r, from)
+	whole = err == nil || from.entry.Kind == manifest.Absent
+	return err
+}
+
+func (t *treeHandler) noteSent(r *request, whole bool) {
+	file := r.path
+	t.post(r.key, func(v visit.Visit) visit.Visit { return v.Sent(file, whole, time.Now()) })
+}
+
+// post changes a visit that lasts, and doesn't wait. Without a majority the visit's next index fails anyway.
+func (t *treeHandler) post(key peers.Key, change func(visit.Visit) visit.Visit) {
+	if t.group.Peek(key).Lasts(time.Now()) {
+		t.group.Post(key, func(v visit.Visit, _ uint64) visit.Visit { return change(v) })
+	}
+}
