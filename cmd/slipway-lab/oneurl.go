@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ func newOneURLCommand() *cobra.Command {
 	addBinaryFlag(cmd, &o.Binary)
 	out, flags := addOutFlag(cmd), cmd.Flags()
 	tools := flags.StringSlice("tools", []string{"apt", "dnf", "pacman", "conda"}, "the clients")
+	awkward := flags.Bool("awkward", true, "add those tools' awkward forms, such as parallel pacman, and dnf 5 and zypper if they are installed")
 	flags.IntVar(&o.Mirrors, "mirrors", 20, "mirrors in the fleet")
 	flags.IntVar(&o.Stale, "stale", 4, "how many of them can't keep up")
 	flags.BoolVar(&o.Rsync, "rsync", false, "run the peer instead: two-pass rsync, and nginx on every mirror")
@@ -49,6 +51,11 @@ func newOneURLCommand() *cobra.Command {
 		o.Tools = slices.DeleteFunc(slices.Clone(testdistro.Tools), func(t testdistro.Tool) bool { return !slices.Contains(*tools, t.Name) })
 		if len(o.Tools) != len(*tools) || o.Stale < 0 || o.Stale >= o.Mirrors || o.Interval <= 0 {
 			return errors.New("--tools takes apt, dnf, pacman and conda; --stale must be below --mirrors, and --interval above 0")
+		}
+		for _, tool := range testdistro.Awkward {
+			if _, err := exec.LookPath(tool.Programs[0]); *awkward && slices.Contains(*tools, tool.Name) && err == nil {
+				o.Awkward = append(o.Awkward, tool)
+			}
 		}
 		return network.Isolate(cmd.Context(), 4e9, func(hub *network.Hub, scratch string) (err error) {
 			if o.Scratch, o.Out = scratch, *out; o.Out == "" {

@@ -12,6 +12,8 @@ import (
 // A Tool is a package manager and its format. Its repositories are in the collection's folder Name.
 type Tool struct {
 	Name string
+	// Label tells apart one of [Awkward].
+	Label string
 	// Programs are what it needs on this machine.
 	Programs []string
 

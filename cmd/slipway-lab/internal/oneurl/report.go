@@ -1,6 +1,7 @@
 package oneurl
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -48,7 +49,7 @@ func (r *run) judge() Report {
 	report := Report{Versions: len(r.published), Strikes: len(r.strikes)}
 	highest := map[*user]int{}
 	for _, i := range r.installs {
-		row := report.row(i.Name, i.shared)
+		row := report.row(cmp.Or(i.Label, i.Name), i.shared)
 		row.Installs++
 		switch {
 		case i.err != nil:
@@ -97,7 +98,7 @@ func (r *run) saveFailures() error {
 	for _, i := range r.installs {
 		if i.err != nil || i.app != i.lib {
 			text = fmt.Appendf(text, "%s to %s, user %d with %s, shared %v: app %d, lib %d: %v\n\n",
-				i.began.Format(time.StampMilli), i.ended.Format(time.StampMilli), i.number, i.Name, i.shared, i.app, i.lib, i.err)
+				i.began.Format(time.StampMilli), i.ended.Format(time.StampMilli), i.number, cmp.Or(i.Label, i.Name), i.shared, i.app, i.lib, i.err)
 		}
 	}
 	for _, s := range r.strikes {

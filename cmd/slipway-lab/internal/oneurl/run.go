@@ -30,7 +30,8 @@ const (
 // Options describes a run.
 type Options struct {
 	Binary, Scratch, Out string
-	Tools                []testdistro.Tool
+	// Awkward read the repositories of Tools.
+	Tools, Awkward []testdistro.Tool
 	// Stale of the Mirrors are too slow to keep up.
 	Mirrors, Stale int
 	// Rsync runs the peer instead: two-pass rsync, with nginx on each mirror.

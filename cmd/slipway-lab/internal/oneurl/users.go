@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/network"
@@ -34,6 +35,7 @@ type install struct {
 }
 
 // addUsers gives each tool five machines: three alone at their addresses, and two at one that all tools share.
+// Each awkward tool has the first two.
 func (r *run) addUsers(ctx context.Context) (users []*user, _ error) {
 	urls := []string{"http://" + name}
 	if r.TwoEntries {
@@ -43,8 +45,12 @@ func (r *run) addUsers(ctx context.Context) (users []*user, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, tool := range r.Tools {
-		for _, u := range []*user{{}, {keeps: true}, {keeps: true, waits: true}, {shared: true}, {shared: true, keeps: true}} {
+	for _, tool := range slices.Concat(r.Tools, r.Awkward) {
+		machines := []*user{{}, {keeps: true}, {keeps: true, waits: true}, {shared: true}, {shared: true, keeps: true}}
+		if tool.Label != "" {
+			machines = machines[:2]
+		}
+		for _, u := range machines {
 			host := office
 			if !u.shared {
 				if host, err = r.addHost(ctx); err != nil {
