@@ -32,10 +32,11 @@ Run three under one DNS name, each with the others as --peer, and any one may fa
 A config file holds the same settings, with _ for -. Flags override it.
 SIGHUP rereads the certificate.`,
 		Example: `  slipway redirector --listen :8080
-  slipway redirector --listen :80 --peer http://b.example.org --peer http://c.example.org`,
+  slipway redirector --listen :80 --peer http://b.example.org --peer http://c.example.org --peer-secret peers.secret`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			hangups := catchHangups()
+			go feedWatchdog()
 			c, err := redirectorConfig(configFile, given, cmd.Flags())
 			if err != nil {
 				return err
@@ -58,6 +59,7 @@ SIGHUP rereads the certificate.`,
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&given.Peers, "peer", nil, "the `URL` of another redirector under the same name; repeatable")
+	flags.StringVar(&given.PeerSecret, "peer-secret", "", "a `file` of random text that all the peers have; needed unless their URLs are HTTPS or private addresses")
 	flags.StringArrayVar(&given.Paths, "path", nil, "answer only for the files that match this `pattern`, in gitignore's syntax; repeatable")
 	flags.StringVar(&given.Data, "data", "", "the `folder` for the cache; by default in the state folder")
 	flags.Var(&given.Size, "size", "the most disk for the cache; 2GB by default")
@@ -80,6 +82,7 @@ func redirectorConfig(configFile string, given redirector.Settings, flags *pflag
 	}
 	applyHostFlags(flags, &c.Ports)
 	override(flags, "peer", &c.Peers, given.Peers)
+	override(flags, "peer-secret", &c.PeerSecret, given.PeerSecret)
 	override(flags, "path", &c.Paths, given.Paths)
 	override(flags, "data", &c.Data, given.Data)
 	override(flags, "keep-free", &c.KeepFree, given.KeepFree)

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestTheUnitsRestartACrashButNotAMistakeInTheConfig(t *testing.T) {
@@ -83,4 +87,30 @@ func endWhileReadingConfig(t *testing.T, environment []string, crash bool) *os.P
 	}
 	_ = cmd.Wait() // it fails either way
 	return cmd.ProcessState
+}
+
+func TestTheRedirectorFeedsTheWatchdogOfItsUnit(t *testing.T) {
+	t.Parallel()
+	unit, err := os.ReadFile("../../packaging/systemd/slipway-redirector.service")
+	if err != nil || !regexp.MustCompile(`(?ms)^WatchdogSec=.*^RestrictAddressFamilies=[^\n]*AF_UNIX`).Match(unit) {
+		t.Errorf("the unit has no watchdog that it can reach: %v", err)
+	}
+	name, config := fmt.Sprint("@slipway-watchdog-", rand.Text()), filepath.Join(t.TempDir(), "config")
+	systemd, err := net.ListenPacket("unixgram", name)
+	if err := errors.Join(err, syscall.Mkfifo(config, 0o600)); err != nil { // it stands for a slow start
+		t.Fatal(err)
+	}
+	defer systemd.Close()
+	cmd := exec.Command("slipway", "redirector", "--config", config)
+	cmd.Env = []string{"NOTIFY_SOCKET=" + name, "WATCHDOG_USEC=40000"}
+	if err := errors.Join(cmd.Start(), systemd.SetDeadline(time.Now().Add(time.Minute))); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = cmd.Process.Kill(), cmd.Wait() }()
+	for range 3 {
+		message := make([]byte, 100)
+		if n, _, err := systemd.ReadFrom(message); string(message[:n]) != "WATCHDOG=1" {
+			t.Fatalf("systemd hears %q: %v", message[:n], err)
+		}
+	}
 }

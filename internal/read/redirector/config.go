@@ -1,8 +1,13 @@
 package redirector
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
 	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -11,12 +16,15 @@ import (
 	"github.com/harborline/slipway/internal/base/pathlist"
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/read/session/serverset"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/serve/host"
 )
 
 // DefaultSize is that of the cache.
 const DefaultSize units.Bytes = 2_000_000_000
+
+const shortestSecret, longestSecret = 16, 4096
 
 // Settings are what an operator chooses, in flags or in a config file. docs/redirector.md explains them.
 type Settings struct {
@@ -26,6 +34,8 @@ type Settings struct {
 	// Paths, if any, are patterns in gitignore's syntax of the only files that it answers for.
 	Paths []string `toml:"path"`
 	Peers []string `toml:"peer"`
+	// PeerSecret is a file that all the peers have.
+	PeerSecret string `toml:"peer_secret"`
 	// Data and Size place the cache.
 	Data string      `toml:"data"`
 	Size units.Bytes `toml:"size"`
@@ -53,7 +63,7 @@ func LoadSettings(file string) (s Settings, _ error) {
 	if err := config.Decode(file, &s); err != nil {
 		return s, err
 	}
-	for _, path := range []*string{&s.Repo, &s.State, &s.Data, &s.GeoIP, &s.AccessLog} {
+	for _, path := range []*string{&s.Repo, &s.State, &s.Data, &s.GeoIP, &s.PeerSecret, &s.AccessLog} {
 		if *path != "" && *path != "-" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(filepath.Dir(file), *path)
 		}
@@ -62,13 +72,41 @@ func LoadSettings(file string) (s Settings, _ error) {
 	return s, nil
 }
 
-func (s Settings) checkPeers() error {
-	for _, url := range s.Peers {
-		if err := trust.CheckURL(url); err != nil {
-			return fail.As(fail.ErrUsage, "--peer: %w", err)
+// peerSecret checks the peers' URLs, and reads any secret.
+func (s Settings) peerSecret() ([]byte, error) {
+	const makeOne = "make a file with \"openssl rand -hex 32\", and give every redirector a copy"
+	for _, peer := range s.Peers {
+		if err := trust.CheckURL(peer); err != nil {
+			return nil, fail.As(fail.ErrUsage, "--peer: %w", err)
+		}
+		if s.PeerSecret == "" && serverset.IsPlain(peer) && !isPrivate(peer) {
+			return nil, fail.As(fail.ErrUsage, "--peer %s: anyone on the way could answer for it. Use https://, or --peer-secret FILE: %s", peer, makeOne)
 		}
 	}
-	return nil
+	if s.PeerSecret == "" {
+		return nil, nil
+	}
+	file, err := os.Open(s.PeerSecret)
+	if err != nil {
+		return nil, fail.As(fail.ErrUsage, "--peer-secret: %w", err)
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(file, longestSecret+1))
+	if err != nil {
+		return nil, fail.As(fail.ErrUsage, "--peer-secret: %w", err)
+	}
+	secret := bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
+	if len(secret) < shortestSecret || len(text) > longestSecret {
+		return nil, fail.As(fail.ErrUsage, "--peer-secret %s must have %d to %d bytes: %s", s.PeerSecret, shortestSecret, longestSecret, makeOne)
+	}
+	return secret, nil
+}
+
+// isPrivate reports whether a URL has an address that no other network routes, and no name that DNS could be made to lie about.
+func isPrivate(peer string) bool {
+	u, _ := url.Parse(peer) // it has been checked
+	address, _ := netip.ParseAddr(u.Hostname())
+	return address.IsLoopback() || address.IsPrivate() || u.Hostname() == "localhost"
 }
 
 // pathRules returns nil if there are no Paths.

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,6 +26,9 @@ type betweenDoors struct {
 }
 
 func (b betweenDoors) RoundTrip(r *http.Request) (*http.Response, error) {
+	if b.from.behindNAT && r.URL.Host == string(b.from.config.Listen) {
+		return nil, syscall.ECONNREFUSED
+	}
 	for _, to := range b.all {
 		if r.URL.Host == string(to.config.Listen) && to != b.from && (to.cutOff.Load() || b.from.cutOff.Load()) {
 			<-r.Context().Done()
@@ -42,6 +48,7 @@ func simulateThree(t *testing.T, test func(*site, []*door)) {
 		doors := []*door{s.door, s.newDoor(), s.newDoor()}
 		for _, d := range doors {
 			d.config.Peers = []string{doors[0].url, doors[1].url, doors[2].url}
+			d.config.PeerSecret = secretFile(t, "what the three know\n")
 			d.config.PeerClient = &http.Client{Transport: betweenDoors{s.client.Transport, d, doors}}
 			d.start()
 			defer func() { d.stop() }()
@@ -101,10 +108,47 @@ func TestTwoOfThreeStartWithoutTheThird(t *testing.T) {
 	})
 }
 
+func secretFile(t *testing.T, text string) string {
+	file := filepath.Join(t.TempDir(), "secret")
+	must(0, os.WriteFile(file, []byte(text), 0o600))
+	return file
+}
+
+func TestWhoeverAnswersAtAPeersURLNeedsTheSecret(t *testing.T) {
+	for secret, want := range map[string]int{"\uFEFFwhat the three know\r\n": http.StatusOK, "what an impostor guesses": http.StatusServiceUnavailable} {
+		simulateThree(t, func(_ *site, doors []*door) {
+			doors[1].config.PeerSecret = secretFile(t, secret)
+			doors[1].start()
+			time.Sleep(time.Second)
+			doors[2].stop()
+			doors[0].wantStatus(want, "/a/InRelease", as(1)...)
+			doors[1].wantStatus(want, "/a/InRelease", as(1)...)
+		})
+	}
+}
+
+func TestTwoOfThreeGoOnThoughNoneCanReachItself(t *testing.T) {
+	simulateThree(t, func(_ *site, doors []*door) {
+		for _, d := range doors {
+			d.stop()
+		}
+		for _, d := range doors[:2] {
+			d.behindNAT = true
+			d.start()
+		}
+		settle()
+		for _, d := range doors[:2] {
+			d.wantBody("1", "/a/InRelease", as(1)...)
+			d.wantStatus(http.StatusOK, "/healthz")
+		}
+	})
+}
+
 func TestOnlyPeersAreBelieved(t *testing.T) {
 	simulateThree(t, func(s *site, doors []*door) {
 		stranger := s.newDoor()
 		stranger.config.Peers, stranger.config.PeerClient = []string{doors[0].url}, s.client
+		stranger.config.PeerSecret = doors[0].config.PeerSecret
 		stranger.start()
 		defer stranger.stop()
 		stranger.wantStatus(http.StatusServiceUnavailable, "/a/InRelease")

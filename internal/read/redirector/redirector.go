@@ -79,7 +79,8 @@ type Redirector struct {
 func Open(c Config) (_ *Redirector, err error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	paths, errPaths := c.pathRules()
-	if err := cmp.Or(errPaths, c.checkPeers()); err != nil {
+	secret, errPeers := c.peerSecret()
+	if err := cmp.Or(errPaths, errPeers); err != nil {
 		return nil, err
 	}
 	var geo *pool.GeoIP
@@ -119,7 +120,8 @@ func Open(c Config) (_ *Redirector, err error) {
 		CacheListFile: filepath.Join(dir, "caches"),
 	})
 	r.group = peers.New(peers.Config{
-		URLs: c.Peers, Repository: c.Repository.RootKey, Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
+		URLs: c.Peers, Repository: c.Repository.RootKey, Secret: secret,
+		Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
 	})
 	r.offer = newOffer(r.server, r.mirrors, floor, newStock(r.cache, c.Logger), c.Logger)
 	r.history = newHistory(r.cache, r.server, r.manifests, r.offer)

@@ -544,6 +544,9 @@ func TestBadSettingsAreRefused(t *testing.T) {
 	for name, s := range map[string]Settings{
 		"a bad pattern":  {Paths: []string{"[a"}},
 		"a bad peer":     {Peers: []string{"b.example.org"}},
+		"a plain peer":   {Peers: []string{"http://b.example.org"}},
+		"a short secret": {PeerSecret: secretFile(t, "short\n")},
+		"a huge secret":  {PeerSecret: "/dev/zero"},
 		"no database":    {GeoIP: "absent.mmdb"},
 		"another format": {GeoIP: "redirector.go"},
 	} {

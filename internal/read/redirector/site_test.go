@@ -43,6 +43,8 @@ type door struct {
 	stop   func()
 	// cutOff makes its calls to peers hang, and theirs to it.
 	cutOff atomic.Bool
+	// behindNAT makes its calls to itself fail.
+	behindNAT bool
 }
 
 func simulate(t *testing.T, test func(*site)) {

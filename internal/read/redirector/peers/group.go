@@ -37,7 +37,9 @@ type Config struct {
 	URLs []string
 	// Repository tells groups apart.
 	Repository string
-	Floor      *Floor
+	// Secret, if any, is what they all know.
+	Secret []byte
+	Floor  *Floor
 	// VisitsFile is where recent visits are kept.
 	VisitsFile string
 	HTTPClient *http.Client

@@ -23,8 +23,8 @@ import (
 	"github.com/harborline/slipway/internal/base/delay"
 )
 
-// Peers share no secret beforehand. Each makes an X25519 key at its start, and shows the public half at [PathIdentity].
-// A peer is whoever answers at a configured URL. Two peers derive a key from their halves, and every message has an HMAC under that.
+// Each peer makes an X25519 key at its start, and shows the public half at [PathIdentity]. Two peers derive a key from their halves
+// and any secret that they share, and every message has an HMAC under that. With no secret, only its URL's certificate proves a peer.
 const (
 	PathIdentity = "/-/peer/identity"
 	PathMessage  = "/-/peer/message"
@@ -42,7 +42,7 @@ const (
 )
 
 var (
-	errStranger  = errors.New("it doesn't have this redirector as a --peer, or serves another repository")
+	errStranger  = errors.New("it doesn't have this redirector as a --peer, or has another --peer-secret or repository")
 	errBacklog   = errors.New("too many calls to it are unanswered")
 	errUnreached = errors.New("it has not answered yet")
 )
@@ -69,6 +69,8 @@ type answer struct {
 	Refused bool     `json:"refused,omitempty"`
 	Record  record   `json:"record,omitzero"`
 	All     []record `json:"all,omitempty"`
+	// SeenAt is the URL at which the sender of the message was found. Behind a NAT it can't find itself there.
+	SeenAt string `json:"seen_at,omitempty"`
 }
 
 // An identity is a public key, in hex.
@@ -79,6 +81,7 @@ type links struct {
 	all        []*link
 	client     *http.Client
 	repository string
+	secret     []byte
 	private    *ecdh.PrivateKey
 	self       identity
 	// open lasts until the group stops. Calls outlast the round that made them, so that the slower peers get every write too.
@@ -90,6 +93,7 @@ type link struct {
 	*links
 	url          string
 	peer         atomic.Pointer[acquaintance]
+	leadsHere    atomic.Bool
 	introducing  singleflight.Group
 	introducedAt time.Time // only an introduction uses it
 	calls        atomic.Int32
@@ -100,11 +104,12 @@ type link struct {
 type acquaintance struct {
 	identity identity
 	key      []byte
+	url      string
 }
 
 func newLinks(c Config) *links {
 	private, _ := ecdh.X25519().GenerateKey(rand.Reader) // never fails
-	ls := &links{client: c.HTTPClient, repository: c.Repository, private: private, self: identity(hex.EncodeToString(private.PublicKey().Bytes()))}
+	ls := &links{client: c.HTTPClient, repository: c.Repository, secret: c.Secret, private: private, self: identity(hex.EncodeToString(private.PublicKey().Bytes()))}
 	ls.open, ls.close = context.WithCancel(context.Background())
 	for _, url := range c.URLs {
 		url = strings.TrimRight(url, "/")
@@ -120,10 +125,7 @@ func newLinks(c Config) *links {
 // others returns the links that aren't known to lead back here.
 func (ls *links) others() []*link { return slices.DeleteFunc(slices.Clone(ls.all), (*link).isSelf) }
 
-func (l *link) isSelf() bool {
-	peer := l.peer.Load()
-	return peer != nil && peer.identity == l.self
-}
+func (l *link) isSelf() bool { return l.leadsHere.Load() }
 
 func (l *link) failure() error { return *l.lastErr.Load() }
 
@@ -192,7 +194,13 @@ func (l *link) send(ctx context.Context, peer *acquaintance, m message) (a answe
 	if !peer.signed(mac, body, header) {
 		return a, errors.New("its answer has the wrong signature")
 	}
-	return a, json.Unmarshal(body, &a)
+	err = json.Unmarshal(body, &a)
+	for _, own := range l.all {
+		if own.url == a.SeenAt && own != l {
+			own.leadsHere.Store(true)
+		}
+	}
+	return a, err
 }
 
 func (l *link) fetch(request *http.Request, limit int64) (http.Header, []byte, error) {
@@ -242,8 +250,11 @@ func (l *link) meet(id identity) error {
 	if err != nil {
 		return err
 	}
-	key := sha256.Sum256(append(shared, l.repository...))
-	l.peer.Store(&acquaintance{id, key[:]})
+	key := sha256.Sum256(slices.Concat(shared, []byte(l.repository), l.secret))
+	l.peer.Store(&acquaintance{id, key[:], l.url})
+	if id == l.self {
+		l.leadsHere.Store(true)
+	}
 	return nil
 }
 
@@ -305,6 +316,7 @@ func (g *Group) ServeMessage(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
+	a.SeenAt = peer.url
 	body, _ = json.Marshal(a) // fails only for a type that it can't write
 	w.Header().Set(headerMAC, peer.sign(r.Header.Get(headerMAC), body))
 	_, _ = w.Write(body) // the caller has left
