@@ -93,14 +93,17 @@ func TestWhoseWarrantBringsARevocationBack(t *testing.T) {
 	lost.must(registrar.countersign(revocationOf(mirrorKey("a", "a")))) // which must not replace the admin's
 	lost.must(registrar.countersign(revocationOf(mirrorKey("b", "b"))))
 	lost.must(stolen.countersign(revocationOf(mirrorKey("c", "c"))))
-	lost.must(Command{By: admin, Revoke: "d"})
+	lost.must(owner.countersign(revocationOf(registrar.Identity))) // whose revocation then failed
+	for _, name := range []string{"a", "b", "c", "d", builder.Name} {
+		lost.must(Command{By: admin, Revoke: name})
+	}
 	forged := registrar.sign(revocationOf(builder))
 	lost.must(Command{Settled: &forged})
 	if kept, _ := lost.Checkpoint().Warrant(revocationOf(mirrorKey("a", "a"))); !kept.IsBy(owner.public) {
 		t.Error("the admin's warrant was replaced")
 	}
 	f.heedWarrants(lost, owner.public)
-	for key, want := range map[credential.Identity]bool{mirrorKey("a", "a"): true, mirrorKey("b", "b"): true, mirrorKey("c", "c"): false, mirrorKey("d", "d"): false, builder: false} {
+	for key, want := range map[credential.Identity]bool{mirrorKey("a", "a"): true, mirrorKey("b", "b"): true, mirrorKey("c", "c"): false, mirrorKey("d", "d"): false, builder: false, registrar.Identity: false} {
 		if f.Revoked(key) != want {
 			t.Errorf("%s is revoked: %v", key.Name, !want)
 		}
