@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"slices"
 	"text/tabwriter"
 	"time"
@@ -131,6 +132,9 @@ func newStageDropCommand() *cobra.Command {
 				if _, err := control.DropStage.Do(cmd.Context(), s.origin, drop); err != nil {
 					return err
 				}
+				if rest, err := s.origin.FindStage(cmd.Context(), stage.Name); err == nil && stage.Spreading && !rest.Spreading {
+					slog.Warn("the stage has stopped spreading, since the drop has brought back files that are still private; check it, and spread it again", "stage", stage.Name)
+				}
 				return printResult(cmd, drop, text)
 			})
 		},
@@ -169,7 +173,7 @@ func markStage(cmd *cobra.Command, mark control.StageMark, result string) error 
 		return err
 	}
 	return withStages(func(s stages) error {
-		if _, err := control.OpenStage.Do(cmd.Context(), s.origin, mark); err != nil {
+		if err := s.origin.MarkStage(cmd.Context(), mark); err != nil {
 			return err
 		}
 		return printResult(cmd, mark, mark.Name+" "+result)

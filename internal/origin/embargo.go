@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -31,7 +32,7 @@ func (s *publishService) openStage(ctx context.Context, from control.Caller, mar
 	if err := control.CheckStageName(mark.Name); err != nil {
 		return none, err
 	}
-	return none, s.gateway.propose(state.Command{By: from.Identity, OpenStage: &state.OpenName{Name: mark.Name, Close: mark.Close}}).Err
+	return none, s.gateway.propose(state.Command{By: from.Identity, OpenStage: &state.OpenName{Name: mark.Name, Close: mark.Close, Seen: mark.Seen}}).Err
 }
 
 func (p *publication) embargoGuard() embargoGuard {
@@ -79,9 +80,10 @@ func (p *publication) checkEmbargo(ctx context.Context) error {
 func (p *publication) noteStagedBefore(ctx context.Context) {
 	guard := p.embargoGuard()
 	others := guard.unspread()
-	if len(others) == 0 || len(p.grant.Prefixes) > 0 {
+	if p.embargoChecked || len(others) == 0 || len(p.grant.Prefixes) > 0 {
 		return
 	}
+	p.stagedBefore = control.PathList{}
 	defer p.activity.begin()()
 	sums, err := guard.sums(ctx, others)
 	if err != nil { // a stage that can't be read can't land either
@@ -104,6 +106,29 @@ func (s *publishService) checkSpreadDiscloses(ctx context.Context, from control.
 		return err
 	}
 	return embargoGuard{publishService: s, grant: grant}.checkBorrowed(ctx, control.StageRevision{Name: found.Name}, "spread")
+}
+
+// checkDropDiscloses is for the revisions that stay in a spreading stage. If they would land a file that
+// a dropped one had kept from the mirrors, the stage stops spreading, and so meets every check again.
+func (s *publishService) checkDropDiscloses(ctx context.Context, drop control.StageDrop) (*state.DropCheck, error) {
+	rest := view(s.replica, func(current *state.State) state.Stage { return current.AfterDrop(drop) })
+	if !rest.Spreading || len(rest.Revisions) == 0 {
+		return nil, nil
+	}
+	defer s.activity.begin()()
+	checked, guard := &state.DropCheck{Left: len(rest.Revisions)}, embargoGuard{publishService: s}
+	err := guard.read(control.StageRevision{Name: drop.Name}, func(state.Stage) error {
+		for c, err := range s.stageObjects().Unspread(ctx, rest) {
+			if checked.EndsSpreading = err != nil || !guard.isNoSecret(ctx, c.New); checked.EndsSpreading {
+				return err
+			}
+		}
+		return nil
+	})
+	if checked.EndsSpreading = checked.EndsSpreading || err != nil; !checked.EndsSpreading { // damage mustn't hold up a drop
+		return checked, nil
+	}
+	return checked, cmp.Or(ctx.Err(), view(s.replica, (*state.State).RequireVersion9))
 }
 
 // checkBorrowed refuses to disclose the files that a stage took from an embargo which still holds them.

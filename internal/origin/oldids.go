@@ -21,15 +21,18 @@ type pastRequest struct {
 func (r *replica) findRequest(ctx context.Context, by credential.Identity, id, name string) (past pastRequest) {
 	r.mu.RLock()
 	past.Result, past.decided = r.state.Decision(by, id, name)
-	key := r.state.OldIDKey(by, id, name)
+	keys := r.state.OldIDKeys(by, id, name)
 	index := r.state.Record // its pending acts aren't read
 	r.mu.RUnlock()
-	if key == "" {
+	if len(keys) == 0 {
 		return past
 	}
 	past.segments = index.Segments
 	defer r.holdRecord(index)()
-	outcome, err := record.FindID(ctx, r.store, index, key)
+	outcome, err := record.FindID(ctx, r.store, index, keys[0])
+	if outcome == "" && err == nil && len(keys) > 1 {
+		outcome, err = record.FindID(ctx, r.store, index, keys[1])
+	}
 	switch {
 	case errors.Is(err, record.ErrVolumeLost):
 		return pastRequest{Result: state.Result{Err: state.ErrLostID(name)}, decided: true}

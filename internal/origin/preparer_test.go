@@ -301,7 +301,8 @@ func TestALandingSkipsOnlyWhatWasReadLatelyAndMirrorsHold(t *testing.T) {
 }
 
 func TestBuildersGoOnAddingToAPreparedStage(t *testing.T) {
-	simulate(t, 3, func(t *testing.T, c *cluster) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Sound: true}, func(t *testing.T, c *cluster) {
 		c.Publish(files{"first": "version"})
 		spreadRebuild(t, c, files{})
 		for _, n := range c.Nodes {

@@ -87,10 +87,7 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 // runNew gets the request's content checked and on its way to the followers, and then has a [contender] commit it.
 func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if err := p.openChanges(ctx, body); err != nil {
-		if result, decided := p.earlierResult(ctx); decided { // another copy of it has just landed its stage
-			return result
-		}
-		return state.Result{Err: err}
+		return p.failUnlessDecided(ctx, err)
 	}
 	if p.Stage != "" {
 		return p.addToStage(ctx)
@@ -112,6 +109,14 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 		return state.Result{Err: err}
 	}
 	return (&contender{publication: p}).commit(ctx)
+}
+
+// failUnlessDecided is for a failure outside the log, which another copy of the request may have overtaken, or caused.
+func (p *publication) failUnlessDecided(ctx context.Context, err error) state.Result {
+	if result, decided := p.earlierResult(ctx); decided {
+		return result
+	}
+	return state.Result{Err: err}
 }
 
 func (p *publication) now() int64 { return p.gateway.clock.now(p.sent).Unix() }

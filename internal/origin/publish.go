@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/disk"
 	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/filecheck"
@@ -136,6 +137,7 @@ func (s *publishService) newTicket(ctx context.Context, from control.Caller, gra
 	}
 	ticket.Version = current.Head().Version
 	ticket.Root = current.Head().Note
+	ticket.StageMarks, ticket.IDSpace = current.StageMarks, current.IDSpace(from.Identity)
 	ticket.KeySeq = current.Chain().Seq()
 	refusal := current.MayPublish(from.Identity)
 	s.replica.mu.RUnlock()
@@ -147,6 +149,9 @@ func (s *publishService) newTicket(ctx context.Context, from control.Caller, gra
 	}
 	return ticket, refusal
 }
+
+// UnreadObject is logged when a publish needs what the store should have, and can't read.
+const UnreadObject = "a publish waits for an object to be repaired"
 
 // publish serves [control.Client.Publish]. The body is the stream of changes, and
 // the objects that they name have been uploaded. [publication.run] does the work.
@@ -189,6 +194,9 @@ func (s *publishService) publish(ctx context.Context, from control.Caller, reque
 	defer p.close()
 	result := p.run(ctx, body)
 
+	if commit.IsDamaged(result.Err) { // the publisher only tries again
+		s.replica.log.Warn(UnreadObject, "publisher", from.Name, "cause", result.Err)
+	}
 	_, refused := errors.AsType[control.Decided](result.Err)
 	_, redirected := errors.AsType[*control.RetryError](result.Err)
 	deposed := leader.ctx.Err() != nil

@@ -78,7 +78,7 @@ func (p *publication) takeDigest(ctx context.Context) error {
 	} else if err := p.writeAsked(ctx, hash); err != nil {
 		return err
 	}
-	p.digest = state.RequestDigest(p.by.Name, hash.Sum(nil))
+	p.digest = state.RequestDigest(view(p.replica, func(s *state.State) string { return s.IDSpace(p.by) }), hash.Sum(nil))
 	return nil
 }
 

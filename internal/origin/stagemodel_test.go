@@ -102,7 +102,7 @@ func (s *modelStage) through(revision uint64) (sum map[string]edit, count int) {
 			default:
 				total = edit{from: e.from, asOf: math.MaxUint64, isNew: e.from == e.to}
 			}
-			takenOut := e.from != "" && e.to == "" && (total.isNew || e.takesOut)
+			takenOut := e.to == "" && ((e.from != "" && total.isNew) || e.takesOut)
 			total.to = e.to
 			total.isNew = total.from == "" || (total.isNew && total.from == e.to)
 			sum[path], named[path] = total, true
@@ -204,7 +204,7 @@ func (m *stageModel) add() {
 		}
 		conflict = conflict || (held != content && held != "" && !ch.Overwrite)
 		onStage := slices.ContainsFunc(stage.revisions, func(r modelRevision) bool { return r.edits[path] != edit{} })
-		if !ch.Intent.TakesOut || held != "" || content != "" {
+		if !ch.Intent.TakesOut || held != "" || content != "" || m.head[path] != "" {
 			edits[path] = edit{from: held, to: content, published: m.head[path], asOf: m.version, onStage: onStage, takesOut: ch.Intent.TakesOut}
 		}
 	}
@@ -234,9 +234,9 @@ func (m *stageModel) land() {
 		conflict = conflict || (!overwrite && m.head[path] != e.to && (m.head[path] != e.from || (e.from != "" && m.changed[path] > e.asOf)))
 		takesOut := func(r modelRevision) bool {
 			later := r.edits[path]
-			return later.from != "" && later.to == "" && (later.takesOut || m.head[path] != "")
+			return later.to == "" && (later.takesOut || (e.to != "" && later.from != "" && m.head[path] != ""))
 		}
-		conflict = conflict || (e.to != "" && slices.ContainsFunc(stage.revisions[count:], takesOut))
+		conflict = conflict || slices.ContainsFunc(stage.revisions[count:], takesOut)
 		knewRevert := func(r modelRevision) bool { return r.edits[path].asOf >= m.reverted[path] }
 		conflict = conflict || (!overwrite && e.to != "" && m.head[path] == "" && !slices.ContainsFunc(stage.revisions[:count], knewRevert))
 		erased = erased || m.erased[e.to]

@@ -41,6 +41,7 @@ type stageQueues struct {
 	changing keylock.Set[string]
 
 	previews keptPreviews
+	claims   stageClaims
 
 	mu      sync.Mutex
 	waiting map[string][]*addition // a stage is here while a goroutine commits for it

@@ -54,10 +54,8 @@ func (p *publication) addToStage(ctx context.Context) state.Result {
 	if (p.Sync || p.Intact || p.Expect != nil) && !p.grantCoversScope() { // a refusal could name staged paths outside it
 		return state.Result{Err: fail.As(control.ErrDenied, "to sync or check a stage, publisher %q must give a --prefix within %q", p.grant.Name, p.grant.Prefixes)}
 	}
-	if !p.embargoChecked {
-		p.noteStagedBefore(ctx)
-	}
 	if p.DryRun {
+		p.noteStagedBefore(ctx)
 		return p.dryRunOnStage(ctx)
 	}
 	result := p.checkAndStage(ctx)
@@ -96,6 +94,15 @@ func (p *publication) checkAndStage(ctx context.Context) state.Result {
 		return state.Result{Err: err}
 	}
 	defer unlock()
+	release, err := p.leader.stages.claims.claim(ctx, p.Stage, isEmbargo(p.replica.stages(), p.Stage), p.uploaded(ctx))
+	if err != nil {
+		return state.Result{Err: err}
+	}
+	defer release()
+	if err := p.checkEmbargo(ctx); err != nil { // again, now that no other stage can gain its files
+		return p.failUnlessDecided(ctx, err)
+	}
+	p.noteStagedBefore(ctx)
 	return p.leader.stages.add(ctx, p)
 }
 
@@ -272,7 +279,11 @@ func (s *publishService) resumeStage(ctx context.Context, from control.Caller, s
 // dropStage serves [control.DropStage].
 func (s *publishService) dropStage(ctx context.Context, from control.Caller, drop control.StageDrop) (control.None, error) {
 	err := s.controlStage(ctx, from, drop.Name, func(leader *leaderState, _ state.Stage) error {
-		if err := s.gateway.propose(state.Command{By: from.Identity, Drop: &drop}).Err; err != nil {
+		checked, err := s.checkDropDiscloses(ctx, drop)
+		if err != nil {
+			return err
+		}
+		if err := s.gateway.propose(state.Command{By: from.Identity, Drop: &drop, DropCheck: checked}).Err; err != nil {
 			return err
 		}
 		rest := s.replica.stages().Find(drop.Name)

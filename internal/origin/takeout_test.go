@@ -3,6 +3,7 @@ package origin_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,6 +64,9 @@ func TestATakeOutThatRacesALandingDeletesNothing(t *testing.T) {
 			_, err := takeOut(name, name).Send(t.Context(), other)
 			racing.Wait()
 			check(t, err)
+			if acts := actsOf(t, c, control.RecordQuery{Path: control.Path(name)}); len(acts) == 3 && strings.HasPrefix(acts[0], "publish") {
+				t.Errorf("with a lag of %d, the file landed after it was taken out: %q", lag, acts)
+			}
 			stageFiles(t, client, name, files{name + "-next": ""})
 			if next := testrepo.Must(landStage(t, client, control.StageRevision{Name: name})); next.Deleted != 0 {
 				t.Fatalf("with a lag of %d, the next landing deleted the file", lag)

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
@@ -37,7 +38,7 @@ func (p *Publisher) notePrinted(outcome control.Outcome, publisher string) error
 	}
 	dir := p.printedDir()
 	how := printedAsUnchanged
-	if outcome.Made {
+	if outcome.Made && !trust.IsRecovery(outcome.Version) {
 		how = printedAsMade
 	}
 	source := workcopy.ShortHash(fmt.Sprintf("%q %q %q", publisher, p.Request.Scope, p.treeName))

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // RevertNamed undoes the version that this publisher made under a name. If that request changed nothing, so does this one.
@@ -21,6 +22,9 @@ func (p *Publisher) RevertNamed(ctx context.Context, name string, r Reversal) er
 	case !ticket.Named.Made:
 		p.Logger.Warn("that request changed nothing, so there is nothing to undo")
 		return p.runOnce(ctx, source{})
+	case trust.IsRecovery(ticket.Named.Version):
+		return fail.As(fail.ErrNotFound, `nothing was published: a recovery has merged what the id %q made into version %d, with any other changes whose numbers it gave up; `+
+			`find its paths with "slipway log --all", and publish their earlier files`, name, ticket.Named.Version)
 	}
 	r.Version, r.ofID = ticket.Named.Version, true
 	return p.revert(ctx, r)

@@ -11,38 +11,97 @@ import (
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
-// TakeOut removes what the request's stage brings at and beneath some paths. Where that is nothing it does nothing, so it may be run again.
+// TakeOut removes the request's stage's changes at and beneath some paths. Where it has none it does nothing, so it may be run again.
 func (p *Publisher) TakeOut(ctx context.Context, paths []string) error {
-	held := map[string]bool{}
-	for _, path := range paths {
-		held[path] = false
+	if err := durable.MkdirAll(p.StateDir, 0o700); err != nil {
+		return err
 	}
+	var out *takeOut
+	defer func() { out.close() }()
 	var read control.StageRevision
 	err := p.Origin.ReadStage(ctx, control.StageRevision{Name: p.Request.Stage}, func(stage control.Stage, staged changes) error {
-		read = stage.StageRevision
-		return markHeld(held, staged)
+		out.close()
+		read, out = stage.StageRevision, newTakeOut(paths, workcopy.NewEdits(p.StateDir))
+		return out.gather(staged)
 	})
 	if err != nil {
 		return err
 	}
+	var named []control.Path
 	for _, path := range slices.Sorted(slices.Values(paths)) {
-		if held[path] {
-			p.Delete = append(p.Delete, path)
+		if out.held[path] {
+			named = append(named, control.Path(path))
 		} else {
 			p.Logger.Warn("the stage has nothing at this path", "stage", p.Request.Stage, "path", path)
 		}
 	}
-	if len(p.Delete) == 0 {
+	if len(named) == 0 {
 		return p.Report(control.Outcome{Staged: &read})
 	}
 	p.Request.Overwrite, p.Request.AllowMassDelete = true, true
-	if err := durable.MkdirAll(p.StateDir, 0o700); err != nil {
-		return err
-	}
 	return p.run(ctx, source{read: func(_ context.Context, d *draft) error {
-		d.request.Intent.TakesOut = true // the stage may land meanwhile
-		return nil
+		d.request.Intent.Delete, d.request.Intent.TakesOut = named, true // the stage may land meanwhile
+		return addAll(d.edits, "", out.deletions.Changes(""))
 	}}, noOutbox{})
+}
+
+// A takeOut has a deletion for each of the stage's changes that is to go. One for a whole folder would have the origin read the head's files in it.
+type takeOut struct {
+	held      map[string]bool // by each path that was asked for
+	deletions *workcopy.Edits
+}
+
+func newTakeOut(paths []string, into *workcopy.Edits) *takeOut {
+	t := &takeOut{held: map[string]bool{}, deletions: into}
+	for _, path := range paths {
+		t.held[path] = false
+	}
+	return t
+}
+
+func (t *takeOut) close() {
+	if t != nil {
+		t.deletions.Close()
+	}
+}
+
+func (t *takeOut) gather(staged changes) error {
+	var above []manifest.Change // the folders that the stage takes away, and that a file which stays would need
+	for c, err := range staged {
+		if err != nil {
+			return err
+		}
+		above = slices.DeleteFunc(above, func(folder manifest.Change) bool { return !manifest.Within(c.Path, folder.Path) })
+		if !t.mark(c.Path) {
+			if c.Old.Kind == manifest.Dir && c.New.Kind != manifest.Dir {
+				above = append(above, c)
+			}
+			continue
+		}
+		for _, out := range append(above, c) {
+			if out.Path != c.Path && out.New.Kind != manifest.Absent {
+				return fail.As(fail.ErrConflict, "nothing was taken out, because the stage puts a %s in place of the folder %q; take that out instead", out.New.Kind, out.Path)
+			}
+			if out.New.Kind != manifest.Absent {
+				out.Old = out.New
+			}
+			if err := t.deletions.Add(manifest.Change{Path: out.Path, Old: out.Old}); err != nil {
+				return err
+			}
+		}
+		above = nil
+	}
+	return nil
+}
+
+// mark reports whether a path is at or beneath one that was asked for.
+func (t *takeOut) mark(path string) (asked bool) {
+	for ; path != ""; path = manifest.Parent(path) {
+		if _, found := t.held[path]; found {
+			t.held[path], asked = true, true
+		}
+	}
+	return asked
 }
 
 // noOutbox is for a request that is harmless to make twice, and so needs no receipt.
@@ -53,21 +112,3 @@ func (noOutbox) save(context.Context, control.Ticket, *draft) (*control.Outcome,
 }
 func (noOutbox) remove(*workcopy.Edits, bool) error                      { return nil }
 func (noOutbox) repeated(context.Context, *workcopy.Edits, uint64) error { return nil }
-
-func markHeld(held map[string]bool, staged changes) error {
-	for c, err := range staged {
-		if err != nil {
-			return err
-		}
-		for path := c.Path; path != ""; path = manifest.Parent(path) {
-			if _, asked := held[path]; !asked {
-				continue
-			}
-			if c.Old.Kind != manifest.Absent && c.New.Kind == manifest.Absent {
-				return fail.As(fail.ErrConflict, "nothing was taken out, because the stage deletes %q; to keep it, stage the head's file again, or drop the stage", c.Path)
-			}
-			held[path] = true
-		}
-	}
-	return nil
-}

@@ -18,6 +18,9 @@ const EpochSize = 1_000_000_000
 // Epoch returns how many recoveries came before a version.
 func Epoch(version uint64) uint64 { return (max(version, 1) - 1) / EpochSize }
 
+// IsRecovery reports whether a version is the one that a recovery made.
+func IsRecovery(version uint64) bool { return version > 1 && version%EpochSize == 1 }
+
 // KeyList names every online key that the repository has had, oldest first.
 // The last is current and the others are retired.
 type KeyList struct {

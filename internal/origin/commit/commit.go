@@ -155,6 +155,9 @@ func Damaged(cause error) error {
 	return fail.As(errDamaged, "%w", &control.RetryError{Reason: fmt.Sprint("the leader is repairing its store: ", cause)})
 }
 
+// IsDamaged reports whether an error is from [Damaged].
+func IsDamaged(err error) bool { return errors.Is(err, errDamaged) }
+
 // A Commit is one request, which may be applied to one head after another. It is not safe for concurrent use.
 type Commit struct {
 	Request

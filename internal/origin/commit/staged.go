@@ -59,11 +59,8 @@ func (t *transaction) applyStaged(ctx context.Context) (result manifest.Result, 
 // refuseTakenOut refuses to land a file without the revision that takes it out of the stage, which would then have no effect.
 // If that is a deletion it would still work, but must not cost the head a file that its publisher never saw.
 func (t *transaction) refuseTakenOut(ctx context.Context, c manifest.Change) error {
-	if !isLeaf(c.New) {
-		return nil
-	}
 	later := t.Staged.TakenOutLater(c.Path)
-	if later.Revision == 0 {
+	if later.Revision == 0 || c.New.Kind == manifest.Dir || (c.New.Kind == manifest.Absent && !later.Declared) {
 		return nil
 	}
 	if later.Declared {

@@ -59,9 +59,6 @@ func (e Effect) changes(ctx context.Context, nodes manifest.Loader, withAll bool
 
 // assertion returns the zero change if the request needs none for the path.
 func (e Effect) assertion(ctx context.Context, nodes manifest.Loader, asked manifest.Change, withAll bool) (none manifest.Change, err error) {
-	if e.TakesOut && asked.New.Kind == manifest.Absent {
-		return none, nil
-	}
 	find := func(tree object.ID) (entry manifest.Entry) {
 		if err == nil {
 			entry, err = manifest.Tree{Nodes: nodes, Root: tree}.Find(ctx, asked.Path)
@@ -69,6 +66,12 @@ func (e Effect) assertion(ctx context.Context, nodes manifest.Loader, asked mani
 		return entry
 	}
 	published, before, after := find(e.Head.Tree), find(e.Before), find(e.After)
+	if e.TakesOut && asked.New.Kind == manifest.Absent { // only that of a staged deletion makes no difference
+		if before.Kind != manifest.Absent || (published.Kind == manifest.Absent && asked.Old.Kind == manifest.Absent) {
+			return none, err
+		}
+		return manifest.Change{Path: asked.Path}, err
+	}
 	restsOnStage := !published.Same(before) && !published.Same(after)
 	leaves := after.Kind == manifest.Absent && before.Kind != manifest.Absent // the stage, which then says nothing of the path
 	restsOnHead := published.Same(after) && after.Same(asked.New) && !leaves

@@ -15,6 +15,8 @@ type history struct {
 	accepted acceptance
 	// undated says that Old is what an ended revision brought, so that no step knows its stamp.
 	undated bool
+	// unlessLanded, if set, is what a step has accepted in place of Old. It counts unless a landing has written the path since.
+	unlessLanded *manifest.Entry
 	// isNew says that no publisher has meant to replace anything of the head's. A deletion then only takes the path out of the stage.
 	isNew    bool
 	takenOut bool
@@ -68,8 +70,10 @@ func (h *history) add(s step, r state.Revision, stage state.Stage) {
 		h.isNew = asserts && s.Old.Stamp == 0 && !onLanded
 	} else if accepted, accepts := h.acceptedBy(s, r); accepts {
 		h.accepted = accepted
-		if !onLanded && !h.mayPrecedeLanding(s, r, stage) {
-			h.Old, h.undated = s.published, false
+		if onLanded || h.mayPrecedeLanding(s, r, stage) {
+			h.unlessLanded = new(s.published)
+		} else {
+			h.Old, h.undated, h.unlessLanded = s.published, false, nil
 		}
 	}
 	h.Last, h.New = r.Number, s.New
@@ -87,7 +91,7 @@ func (h *history) mayPrecedeLanding(s step, r state.Revision, stage state.Stage)
 // begin sets what the head must have for a step that no held change precedes. If the stage has no
 // earlier step at all, any revision that it rests on has ended.
 func (h *history) begin(s step, r state.Revision, stage state.Stage, onLanded bool) {
-	h.Path, h.accepted = s.Path, acceptanceOf(r)
+	h.Path, h.accepted, h.unlessLanded = s.Path, acceptanceOf(r), nil
 	sawHead := !s.has(restsOnStage) || (h.Last != 0 && s.Old.Same(s.published)) || (r.Number < stage.ValidFrom && s.has(knewContent))
 	if h.undated = onLanded || !sawHead; !h.undated {
 		h.Old = s.published
@@ -113,6 +117,6 @@ func (h *history) acceptedBy(s step, r state.Revision) (_ acceptance, accepts bo
 	case r.Before == 0, r.Base+1 == r.Before:
 		return own, true
 	}
-	// An older base may be from before the file existed.
-	return acceptance{before: r.Base + 1}, h.accepted.before != 0 && h.accepted.before <= r.Base
+	// An older base may be from before the file existed, or before an earlier landing brought it.
+	return acceptance{before: r.Base + 1}, (!h.undated || h.Old.Kind == manifest.Absent) && h.accepted.before != 0 && h.accepted.before <= r.Base
 }

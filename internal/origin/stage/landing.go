@@ -92,10 +92,13 @@ type landing struct {
 }
 
 func (l *landing) Changes(ctx context.Context) commit.Changes {
-	return l.objects.changesWhere(ctx, l.stage, func(h history) bool {
-		l.yielded = h
-		return true
-	})
+	return func(yield func(manifest.Change, error) bool) {
+		for h, err := range l.objects.histories(ctx, l.stage) {
+			if l.yielded = l.past.settle(h); (h.Held || err != nil) && !yield(l.yielded.Change, err) {
+				return
+			}
+		}
+	}
 }
 
 func (l *landing) Unseen() commit.Unseen { return l.past.unseenBy(l.yielded) }
@@ -195,7 +198,7 @@ func (l *landing) ReadLater(ctx context.Context, now state.Stage) (found bool, _
 			continue
 		}
 		err := l.objects.steps(ctx, now.Tree, r.Number, func(s step) error {
-			if !isLeaf(s.Old) || !s.mayTakeOut() {
+			if s.Old.Kind == manifest.Dir || (!s.mayTakeOut() && !s.has(takesOut)) {
 				return nil
 			}
 			named, err := l.Naming(ctx, s.Path)

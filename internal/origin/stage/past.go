@@ -44,6 +44,14 @@ func newPast(o Objects, stage state.Stage) *past {
 	return &past{objects: o, stage: stage, reverted: map[pathHash]moment{}, changed: map[pathHash]moment{}, landed: map[pathHash]moment{}}
 }
 
+// settle gives a history what only the audit log can tell.
+func (p *past) settle(h history) history {
+	if landed := p.landed[hashOf(h.Path)]; h.unlessLanded != nil && p.isRead && (landed.version == 0 || !h.accepted.precedes(landed)) {
+		h.Old, h.undated = *h.unlessLanded, false
+	}
+	return h
+}
+
 func (p *past) unseenBy(h history) (unseen commit.Unseen) {
 	path := hashOf(h.Path)
 	isUnseen := func(m moment) bool { return m.version > p.landed[path].version && h.accepted.precedes(m) }

@@ -83,7 +83,7 @@ func (e Effect) steps(ctx context.Context, nodes manifest.Loader) iter.Seq2[step
 			} else if c.Old.Kind == manifest.Dir && isLeaf(c.New) {
 				leaf = c.Path
 			}
-			if e.TakesOut && s.mayTakeOut() {
+			if e.TakesOut && (s.mayTakeOut() || s.DeletesUnseen()) {
 				s.facts |= takesOut
 			}
 			if c.New.Kind == manifest.File && e.Borrows != nil && e.Borrows(c) {
@@ -199,7 +199,7 @@ func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Wri
 		if s.published.Same(s.New) {
 			quiet.add(s.Path)
 		}
-		if s.mayTakeOut() && (s.published.Kind != manifest.Absent || e.Preview.hidesHead) {
+		if (s.mayTakeOut() || s.has(takesOut)) && (s.published.Kind != manifest.Absent || e.Preview.hidesHead) {
 			e.Preview.Outdated = true
 		}
 		if _, err := out.Write(appendFacts(out.AvailableBuffer(), s)); err != nil {
@@ -213,7 +213,7 @@ func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Wri
 // rightlyExpected says, of each path at which a request with no base expects something, whether the head has that.
 func (e Effect) rightlyExpected(ctx context.Context, nodes manifest.Loader) (map[pathHash]bool, error) {
 	right := map[pathHash]bool{}
-	if e.Base != nil || e.Asked == nil {
+	if e.Base != nil || e.Asked == nil || e.TakesOut {
 		return right, nil
 	}
 	for c, err := range e.Asked.Changes(ctx) {

@@ -66,6 +66,9 @@ type Command struct {
 	MarkCache *bool                 `json:"mark_cache,omitempty"` // whether the caller is a cache
 	Listing   *control.Listing      `json:"listing,omitempty"`
 
+	// DropCheck goes with Drop, and counts from [Version9].
+	DropCheck *DropCheck `json:"drop_check,omitempty"`
+
 	// These are only in the logs of earlier releases.
 	Acts    []Entry `json:"acts,omitempty"`
 	Upgrade bool    `json:"upgrade,omitempty"`

@@ -151,22 +151,25 @@ func (q *requests) noteIndexed(through uint64) {
 	q.Old.Removed += count
 }
 
-// OldIDKey returns the key under which the index may have a request's outcome. It is empty if [State.Decision] is enough.
-func (s *State) OldIDKey(by credential.Identity, id, name string) string {
+// OldIDKeys returns the keys under which the index may have a request's outcome. There are none if [State.Decision] is enough.
+func (s *State) OldIDKeys(by credential.Identity, id, name string) (keys []string) {
 	q := &s.Requests
-	if name == "" || q.Old == nil {
-		return ""
+	if q.Old == nil || name == "" || q.byDigest[digest(by.Name, "id", id)] != nil {
+		return nil
 	}
-	key := digest(by.Name, "name", name)
-	if q.byDigest[key] != nil || q.byDigest[digest(by.Name, "id", id)] != nil || !q.Spent.Has(key, false) {
-		return ""
+	for _, key := range s.nameKeys(by, name) {
+		if known := q.byDigest[key]; known != nil && s.holdsName(known) {
+			return nil
+		} else if known == nil && q.Spent.Has(key, false) {
+			keys = append(keys, indexKey(key))
+		}
 	}
-	return indexKey(key)
+	return keys
 }
 
 // missedOldID reports whether the index may have gained a name since the record had so many segments.
 func (s *State) missedOldID(by credential.Identity, id, name string, segments uint64) bool {
-	return segments != s.Record.Segments && s.OldIDKey(by, id, name) != ""
+	return segments != s.Record.Segments && len(s.OldIDKeys(by, id, name)) > 0
 }
 
 // OldDecision is the answer to a request whose name the index has.

@@ -3,11 +3,13 @@ package state
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // age has later requests displace all that have been decided.
@@ -28,7 +30,7 @@ func (f *fixture) index(to map[string]string) {
 
 func (f *fixture) oldDecision(index map[string]string, name string) Result {
 	f.t.Helper()
-	outcome, found := index[f.OldIDKey(builder, f.NewRequestID(), name)]
+	outcome, found := index[strings.Join(f.OldIDKeys(builder, f.NewRequestID(), name), " ")]
 	if !found {
 		f.t.Fatalf("the index lacks %q", name)
 	}
@@ -65,7 +67,7 @@ func TestNoNewIDIsTakenForAUsedOne(t *testing.T) {
 	}
 	f.index(map[string]string{})
 	job := f.change(builder, "new")
-	if _, known := f.Decision(builder, job.Publish.ID, "new"); known || f.OldIDKey(builder, job.Publish.ID, "new") == "" {
+	if _, known := f.Decision(builder, job.Publish.ID, "new"); known || len(f.OldIDKeys(builder, job.Publish.ID, "new")) == 0 {
 		t.Fatal("the filter has decided, and not the index")
 	}
 	job.Publish.Segments = f.Record.Segments
@@ -91,7 +93,7 @@ func TestAnOldStagedIDFollowsItsStage(t *testing.T) {
 	if got := r.oldDecision(index, "lands").Outcome; got.LandedIn != 1 || *got.Staged != landed {
 		t.Errorf("once landed, it gives %+v", got)
 	}
-	_, indexed := index[r.OldIDKey(builder, r.NewRequestID(), "goes")]
+	_, indexed := index[strings.Join(r.OldIDKeys(builder, r.NewRequestID(), "goes"), " ")]
 	if _, known := r.Decision(builder, r.NewRequestID(), "goes"); known || indexed {
 		t.Error("the dropped job can't be run again")
 	}
@@ -106,7 +108,7 @@ func TestAnIDIsRefusedIfItsOutcomeIsLost(t *testing.T) {
 		},
 		"while no segment could be written": func(f *fixture) {
 			for i := range MaxRequests + maxUnindexed {
-				f.Requests.land("other", f.NewRequestID(), fmt.Sprint(i), decision{})
+				f.noteLanded(credential.Identity{Name: "other"}, f.NewRequestID(), fmt.Sprint(i), decision{})
 			}
 		},
 		"with the record": func(f *fixture) {

@@ -15,6 +15,8 @@ const maxOpenNames = 10_000
 type OpenName struct {
 	Name  string `json:"name"`
 	Close bool   `json:"close,omitempty"`
+	// Seen is as in [control.StageMark]. It counts from [Version9].
+	Seen *uint64 `json:"seen,omitempty"`
 }
 
 // IsOpenName reports whether a name is marked as no embargo.
@@ -30,11 +32,18 @@ func (s *State) openStage(by credential.Identity, mark OpenName) error {
 	if _, err := s.Authorize(by, control.MayRunStages); err != nil {
 		return err
 	}
-	if s.Staged.IsOpenName(mark.Name) != mark.Close {
-		return nil
+	changes := s.Staged.IsOpenName(mark.Name) == mark.Close
+	if changes && s.AtVersion9() && mark.Seen != nil && *mark.Seen != s.StageMarks {
+		return fail.As(control.ErrHeadMoved, "another command has opened or closed a stage's name meanwhile")
 	}
-	if count := len(s.Staged.OpenNames); !mark.Close && count >= maxOpenNames {
+	if count := len(s.Staged.OpenNames); changes && !mark.Close && count >= maxOpenNames {
 		return fail.As(fail.ErrUsage, "the origin has %d open stage names, which is the limit; use one of them, or close one", count)
+	}
+	if s.AtVersion9() { // even if it changes nothing, since an earlier command may yet arrive
+		s.StageMarks++
+	}
+	if !changes {
+		return nil
 	}
 	s.Staged.markOpen(mark.Name, !mark.Close)
 	s.unsigned.stages = true

@@ -34,7 +34,7 @@ func (s *State) Decision(by credential.Identity, id, name string) (_ Result, kno
 // decision returns what became of a request, or of an earlier one with its
 // name. A request that it doesn't know is still open.
 func (s *State) decision(by credential.Identity, id, name string) (_ Result, known bool) {
-	r, repeated, err := s.Requests.find(by.Name, id, name)
+	r, repeated, err := s.find(by, id, name)
 	switch {
 	case err != nil:
 		return Result{Err: err}, true
@@ -94,7 +94,7 @@ func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result
 		s.land(*p.Landing)
 		landed.FromStage = &p.Landing.StageRevision
 	}
-	s.Requests.land(by.Name, p.ID, p.Name, landed)
+	s.noteLanded(by, p.ID, p.Name, landed)
 	result, _ := s.decision(by, p.ID, "")
 	return result
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 const (
@@ -129,23 +130,23 @@ func epochOf(id string) uint64 {
 }
 
 // find returns the record of the request or, failing that, of its name.
-func (q *requests) find(publisher, id, name string) (r *decision, byName bool, err error) {
-	if r := q.byDigest[digest(publisher, "id", id)]; r != nil {
+func (s *State) find(by credential.Identity, id, name string) (r *decision, byName bool, err error) {
+	q := &s.Requests
+	if r := q.byDigest[digest(by.Name, "id", id)]; r != nil {
 		return r, false, nil
 	}
-	if name != "" {
-		key := digest(publisher, "name", name)
-		if r := q.byDigest[key]; r != nil {
+	for _, key := range s.nameKeys(by, name) {
+		switch r := q.byDigest[key]; {
+		case r != nil && s.holdsName(r):
 			return r, true, nil
-		}
-		if q.lost().Has(key, true) { // the audit log would call it landed
+		case r != nil:
+		case q.lost().Has(key, true): // the audit log would call it landed
 			return nil, false, fmt.Errorf("the id %q may be of a history that a recovery dropped: if the head lacks its changes, publish them again with a new id", name)
-		}
-		if q.lost().Has(key, false) {
+		case q.lost().Has(key, false):
 			return nil, false, ErrLostID(name)
 		}
 	}
-	since, err := q.openAt(publisher, id)
+	since, err := q.openAt(by.Name, id)
 	if err != nil {
 		return nil, false, err
 	}
@@ -155,12 +156,12 @@ func (q *requests) find(publisher, id, name string) (r *decision, byName bool, e
 	return nil, false, nil
 }
 
-func (q *requests) land(publisher, id, name string, r decision) {
-	r.ID = digest(publisher, "id", id)
-	if name != "" {
-		r.Name = digest(publisher, "name", name)
+func (s *State) noteLanded(by credential.Identity, id, name string, r decision) {
+	r.ID, r.Name = digest(by.Name, "id", id), s.nameKey(by, name)
+	if revoked := s.Requests.byDigest[r.Name]; revoked != nil { // whose drop must not free the name again
+		revoked.Name = ""
 	}
-	q.add(&r)
+	s.Requests.add(&r)
 }
 
 func (q *requests) refuse(publisher, id string, why error) {

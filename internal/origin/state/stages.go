@@ -374,6 +374,9 @@ func (s *State) spreadStage(by credential.Identity, at control.StageRevision) er
 	if err := stage.CheckResumed(); err != nil {
 		return err
 	}
+	if s.AtVersion9() && !stage.Spreading && len(s.Staged.Spreading()) >= checkpoint.MaxStages { // release 0.8.0 could begin more
+		return fail.As(fail.ErrUsage, "%d stages are spreading, which is the limit; land or drop one", checkpoint.MaxStages)
+	}
 	if s.AtVersion7() {
 		spreader, _ := s.grantOf(by) // the admin has no prefixes
 		stage.SpreadWithin = stage.widenedBy(spreader.Prefixes)
@@ -416,28 +419,52 @@ func (all Stages) CheckDrop(d control.StageDrop) error {
 	return nil
 }
 
-func (s *State) dropStage(by credential.Identity, d control.StageDrop) error {
+// A DropCheck is what the leader found of the revisions that a drop leaves in a spreading stage.
+type DropCheck struct {
+	Left int `json:"left"`
+	// EndsSpreading says that they would land a file that is still private.
+	EndsSpreading bool `json:"ends_spreading,omitempty"`
+}
+
+func (s *State) drops(d control.StageDrop, r Revision) bool {
+	return r.Number <= d.Through && (!d.OnlyRevoked || s.Revoked(r.By))
+}
+
+// AfterDrop returns a stage without the revisions that a drop would end now.
+func (s *State) AfterDrop(d control.StageDrop) Stage {
+	stage := s.Staged.Find(d.Name)
+	count := len(stage.Revisions)
+	stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r Revision) bool { return s.drops(d, r) })
+	if left := len(stage.Revisions); 0 < left && left < count {
+		stage.Last++
+		stage.ValidFrom = stage.Last
+	}
+	return stage
+}
+
+func (s *State) dropStage(by credential.Identity, d control.StageDrop, checked *DropCheck) error {
 	if _, err := s.Authorize(by, control.MayRunStages); err != nil {
 		return err
 	}
 	if err := s.Staged.CheckDrop(d); err != nil {
 		return err
 	}
-	stage := s.Staged.Find(d.Name)
+	stage := s.AfterDrop(d)
+	if checked != nil && s.AtVersion9() {
+		if checked.Left != len(stage.Revisions) {
+			return ErrStale
+		}
+		stage.Spreading = stage.Spreading && !checked.EndsSpreading
+	}
 	dropped := map[uint64]bool{}
-	stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r Revision) bool {
-		if r.Number <= d.Through && (!d.OnlyRevoked || s.Revoked(r.By)) {
+	for _, r := range s.Staged.Find(d.Name).Revisions {
+		if s.drops(d, r) {
 			dropped[r.Number] = true
 			s.unsigned.endings = append(s.unsigned.endings, checkpoint.Ending{Revision: r.Hash(), Version: s.Head().Version, Dropped: true})
 		}
-		return dropped[r.Number]
-	})
+	}
 	if len(dropped) == 0 {
 		return nil
-	}
-	if len(stage.Revisions) > 0 {
-		stage.Last++
-		stage.ValidFrom = stage.Last
 	}
 	s.setStage(stage)
 	s.Requests.undoStaged("its changes were dropped from their stage", func(at control.StageRevision) bool { return at.Name == d.Name && dropped[at.Revision] })

@@ -106,10 +106,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		}
 		if a.Made {
 			stage.Last++
-			made := Revision{Number: stage.Last, By: a.By, Request: a.ID, Time: now, Size: a.Size}
-			if a.Name != "" {
-				made.Name = digest(a.By.Name, "name", a.Name)
-			}
+			made := Revision{Number: stage.Last, By: a.By, Request: a.ID, Name: s.nameKey(a.By, a.Name), Time: now, Size: a.Size}
 			if s.AtVersion9() {
 				made.Before, made.Base, made.TakesOut = g.Before, a.Base, a.TakesOut
 				if s.Staged.hasLandedSince(g.Stage, g.Before) {
@@ -123,7 +120,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		if len(stage.Revisions) == 0 { // so the head has its changes
 			added.LandedIn = added.Version
 		}
-		s.Requests.land(a.By.Name, a.ID, a.Name, added)
+		s.noteLanded(a.By, a.ID, a.Name, added)
 		result, _ := s.decision(a.By, a.ID, "")
 		all.Group = append(all.Group, result)
 	}

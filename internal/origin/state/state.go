@@ -45,6 +45,8 @@ type stored struct {
 	Late     late               `json:"late,omitzero"`
 	Staged   Stages             `json:"stages,omitzero"`
 	LostIDs  lostIDs            `json:"lost_ids,omitzero"`
+	// StageMarks counts the commands that have opened or closed a stage's name, from [Version9] on.
+	StageMarks uint64 `json:"stage_marks,omitempty"`
 	// LeftBehind are the nodes that recoveries have replaced, and Returns what they and mirrors have given back, oldest first.
 	LeftBehind []LeftNode `json:"left_behind,omitempty"`
 	Returns    []Return   `json:"returns,omitempty"`
@@ -137,7 +139,7 @@ func (s *State) execute(c Command) Result {
 	case c.Spread != nil:
 		err = s.spreadStage(c.By, *c.Spread)
 	case c.Drop != nil:
-		err = s.dropStage(c.By, *c.Drop)
+		err = s.dropStage(c.By, *c.Drop, c.DropCheck)
 	case c.Tag != nil:
 		return s.tag(c.By, *c.Tag)
 	case c.LateTag != nil:

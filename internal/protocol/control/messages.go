@@ -74,6 +74,10 @@ type Ticket struct {
 	Named *Outcome `json:"named,omitempty"`
 	// Alone says that the origin knows of no other node, present or past, and of no recovery.
 	Alone bool `json:"alone,omitempty"`
+	// StageMarks counts the calls that have opened or closed a stage's name.
+	StageMarks uint64 `json:"stage_marks,omitempty"`
+	// IDSpace is the same for all keys that share their requests' names.
+	IDSpace string `json:"id_space,omitempty"`
 }
 
 // A Request describes a publish. Its changes follow it as a stream.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -96,6 +97,22 @@ type StageDrop struct {
 type StageMark struct {
 	Name  string `json:"name"`
 	Close bool   `json:"close,omitempty"`
+	// Seen, if set, is a ticket's StageMarks. The call then changes nothing after a later one, however long it was delayed.
+	Seen *uint64 `json:"seen,omitempty"`
+}
+
+// MarkStage makes an [OpenStage] call that undoes no later one.
+func (c *Client) MarkStage(ctx context.Context, mark StageMark) error {
+	for {
+		ticket, err := c.BeginNamed(ctx, "")
+		if err != nil {
+			return err
+		}
+		mark.Seen = &ticket.StageMarks
+		if _, err := OpenStage.Do(ctx, c, mark); !errors.Is(err, ErrHeadMoved) {
+			return err
+		}
+	}
 }
 
 // A publisher's calls for stages. Adding to one and landing one are publishes.

@@ -3,6 +3,7 @@
 package testcluster
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
@@ -39,6 +41,8 @@ type Options struct {
 	Retention time.Duration
 	// FS, if set, makes the file system under each first node's store.
 	FS func() vfs.FS
+	// Sound says that no store is damaged. The test then fails if a publish waits for a repair, which a retry would hide.
+	Sound bool
 }
 
 // A Cluster is a running origin. It stops when the test ends.
@@ -53,6 +57,17 @@ type Cluster struct {
 
 	t         testing.TB
 	simulated bool
+	sound     bool
+}
+
+// logOutput is where the nodes log.
+type logOutput struct{ *Cluster }
+
+func (c logOutput) Write(line []byte) (int, error) {
+	if c.sound && bytes.Contains(line, []byte(origin.UnreadObject)) {
+		c.t.Errorf("a sound store logged: %s", line)
+	}
+	return c.t.Output().Write(line)
 }
 
 // Start returns a cluster that is ready for a publish.
@@ -65,7 +80,7 @@ func start(t testing.TB, o Options, simulated bool) *Cluster {
 	t.Helper()
 	dir := t.TempDir()
 	c := &Cluster{
-		t: t, simulated: simulated, Dir: dir, RepoFile: filepath.Join(dir, admin.RepoFile),
+		t: t, simulated: simulated, sound: o.Sound, Dir: dir, RepoFile: filepath.Join(dir, admin.RepoFile),
 		AdminKey: filepath.Join(dir, admin.AdminKeyFile), RootKey: filepath.Join(dir, admin.RootKeyFile),
 	}
 	var addresses []string

@@ -82,7 +82,7 @@ func (n *Node) Start() {
 	settings, err := origin.LoadConfig(n.ConfigFile)
 	c.must(errors.Join(err, os.MkdirAll(n.MarkDir, 0o700)))
 	settings.TrustOwnDisk = settings.TrustOwnDisk || n.TrustOwnDisk
-	host := origin.Host{Dir: n.Dir, MarkDir: n.MarkDir, FS: cmp.Or(testfs.Wrap(n.FS), store.OS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.Address)}
+	host := origin.Host{Dir: n.Dir, MarkDir: n.MarkDir, FS: cmp.Or(testfs.Wrap(n.FS), store.OS), Dial: n.dial, Logger: slog.New(slog.NewTextHandler(logOutput{c}, nil)).With("node", n.Address)}
 	host.Now = func() time.Time {
 		for n.ClockHangs.Load() {
 			time.Sleep(time.Second)
