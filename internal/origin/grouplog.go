@@ -24,7 +24,7 @@ func (l groupLog) Head() sequencer.Head {
 func headOf(s *state.State) sequencer.Head {
 	root := s.Head()
 	return sequencer.Head{Version: root.Version, Head: commit.Head{
-		Tree: root.Tree, Count: root.Count, Stamp: root.Stamp, Takedowns: s.Takedowns().Takedowns, Paths: s.Checkpoint().Paths(),
+		Tree: root.Tree, Count: root.Count, Stamp: root.Stamp, Takedowns: s.Takedowns().Takedowns, Paths: s.Paths(),
 	}}
 }
 

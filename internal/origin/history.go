@@ -20,11 +20,33 @@ import (
 // whatever a client last fetched from the same paths.
 func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err error) {
 	roots := view(s.replica, (*state.State).Roots)
-	seen := sort.Search(len(roots), func(i int) bool { return roots[i].Version > s.unfilled[dir] })
-	for _, root := range roots[seen:] {
-		if trust.Epoch(root.Version) > 0 { // nothing says what the versions held that a recovery lost
+	if len(roots) == 0 {
+		return true, nil
+	}
+	head := roots[len(roots)-1].Version
+	if trust.Epoch(head) > 0 { // nothing says what the versions held that a recovery lost
+		return false, nil
+	}
+	after := func(version uint64) []trust.SignedRoot {
+		return roots[sort.Search(len(roots), func(i int) bool { return roots[i].Version > version }):]
+	}
+	// The record is read once for all of a request's folders, and then only later versions need looking at.
+	seen, someExpired := s.unfilled[dir], head != uint64(len(roots))
+	if someExpired || s.lookups > manyLookups {
+		if s.histories == nil || head-s.recorded != uint64(len(after(s.recorded))) { // or a version has come and gone since
+			if s.histories, err = s.readFolderHistories(ctx); err != nil {
+				return false, err
+			}
+			s.recorded = head
+		}
+		if s.histories.neverFilled(dir) {
+			seen = max(seen, s.recorded-1)
+		} else if someExpired {
 			return false, nil
 		}
+	}
+	for _, root := range after(seen) {
+		s.lookups++
 		tree := manifest.Tree{Nodes: commit.Retained(s.replica.store.Nodes()), Root: root.Tree}
 		_, entry, err := tree.Resolve(ctx, dir)
 		if _, absent := errors.AsType[*manifest.NoPathError](err); absent {
@@ -37,23 +59,12 @@ func (s commitStore) NeverFilled(ctx context.Context, dir string) (_ bool, err e
 			return false, nil
 		}
 	}
-	if len(roots) == 0 {
-		return true, nil
-	}
-	if through, asked := s.unfilled[dir]; asked && roots[len(roots)-1].Version-through != uint64(len(roots)-seen) {
-		s.histories = nil // a version has come and gone since the record was read
-	}
-	s.unfilled[dir] = roots[len(roots)-1].Version
-	if roots[len(roots)-1].Version == uint64(len(roots)) { // none has expired
-		return true, nil
-	}
-	if s.histories == nil {
-		if s.histories, err = s.readFolderHistories(ctx); err != nil {
-			return false, err
-		}
-	}
-	return s.histories.neverFilled(dir), nil
+	s.unfilled[dir] = head
+	return true, nil
 }
+
+// manyLookups of folders in versions take about 20 ms.
+const manyLookups = 20_000
 
 // maxFolderHistories bounds the folders of one request whose past is looked up, in about 30 MB.
 const maxFolderHistories = 1 << 19

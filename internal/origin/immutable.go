@@ -148,7 +148,7 @@ func (d *declaration) command(ctx context.Context) (*state.AddImmutable, error) 
 		return nil, fail.As(fail.ErrUsage, "nothing was declared: %d of the files that match have had other content, such as %q; use narrower patterns, or rename those files with slipway mv",
 			len(rewritten), rewritten[:min(len(rewritten), 5)])
 	}
-	size := view(d.replica, (*state.State).Checkpoint).Signed().Size
+	size := view(d.replica, (*state.State).Paths).Size()
 	return &state.AddImmutable{Patterns: d.patterns, Head: d.reviewed.Version, Tombstones: d.review.Tombstones(size, d.reviewed.Stamp+1)}, nil
 }
 

@@ -59,6 +59,8 @@ type publication struct {
 
 	unfilled  map[string]uint64 // the last version in which NeverFilled has looked for each folder
 	histories folderHistories   // nil until NeverFilled needs them
+	recorded  uint64            // the version up to which they go
+	lookups   int               // that NeverFilled has made
 
 	mu      sync.Mutex
 	cleanup []func()

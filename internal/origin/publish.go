@@ -236,11 +236,14 @@ func (s *publishService) arePublic(ctx context.Context, from control.Caller, rea
 	}
 	defer s.activity.reportTo(from)()
 	defer s.activity.begin()()
-	tagOnly, err := s.tagOnly.get(ctx, s.replica)
-	for _, id := range ids {
-		public = append(public, s.replica.store.IsPublic(id) && !tagOnly.has(id))
+	tagOnly, err := s.tagOnly.among(ctx, s.replica, ids)
+	if err != nil {
+		return nil, err
 	}
-	return public, err
+	for i, id := range ids {
+		public = append(public, s.replica.store.IsPublic(id) && !tagOnly[i])
+	}
+	return public, nil
 }
 
 // checkRequest refuses a request that the log could not record.

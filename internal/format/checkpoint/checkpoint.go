@@ -35,6 +35,7 @@ type Checkpoint struct {
 	pos     Position
 	records *node
 	tags    []Tag // decoded from the records
+	used    [budgets]uint64
 }
 
 // followedBy returns the checkpoint that some changes have made of c.
@@ -43,7 +44,7 @@ func (c *Checkpoint) followedBy(signed trust.SignedCheckpoint, records *node, ch
 	if err != nil {
 		return nil, err
 	}
-	return &Checkpoint{signed, PositionOf(signed.Checkpoint), records, tags}, nil
+	return &Checkpoint{signed, PositionOf(signed.Checkpoint), records, tags, c.usedAfter(changes)}, nil
 }
 
 // Signed returns the note, and what it says.

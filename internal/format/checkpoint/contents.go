@@ -23,6 +23,7 @@ type section byte
 
 const (
 	ancestors   section = 'a'
+	dateGroups  section = 'j'
 	dates       section = 'd'
 	endings     section = 'x'
 	endingsFrom section = 'y'
@@ -272,6 +273,8 @@ func (c *Checkpoint) Contents() (Contents, error) {
 			}
 		case grantGroups:
 			all.Grants = append(all.Grants, readGrantGroup(in)...)
+		case dateGroups:
+			all.Paths.SuiteDates = append(all.Paths.SuiteDates, readDateGroup(in)...)
 		case immutable, tombstones, suiteDates:
 			all.Paths.read(r.key, in)
 		case warrants:

@@ -16,6 +16,8 @@ type Draft struct {
 
 	keepsOldIDs  bool
 	groupsGrants bool
+	groupsDates  bool
+	newDates     uint64 // that have a record of their own
 }
 
 // Next begins the checkpoint that follows c. If c is nil, it is the first.

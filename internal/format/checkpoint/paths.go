@@ -58,7 +58,7 @@ func (d *Draft) AddPathRules(rules PathRules) {
 		d.set(tombstones.ofPath(t.Path), t.Sum[:])
 	}
 	for _, s := range rules.SuiteDates {
-		d.setNumber(suiteDates.ofPath(s.Folder), uint64(s.Unix))
+		d.setSuiteDate(s)
 	}
 }
 
@@ -78,12 +78,6 @@ func (c *Checkpoint) Tombstone(path string) (sum object.ID, found bool) {
 func (c *Checkpoint) TombstoneOf(path PathHash) (sum object.ID, found bool) {
 	found = copy(sum[:], c.table().get(tombstones.ofPath(path))) > 0
 	return sum, found
-}
-
-// SuiteDate returns the [SuiteDate] of a folder, in Unix time.
-func (c *Checkpoint) SuiteDate(folder string) (unix int64, found bool) {
-	value := c.table().get(suiteDates.ofPath(HashPath(folder)))
-	return int64(asNumber(value)), value != ""
 }
 
 // NewPaths counts the tombstones and dates that would replace no record.
@@ -109,7 +103,7 @@ func (c *Checkpoint) Lacking(rules PathRules) (lacking PathRules) {
 		}
 	}
 	for _, s := range rules.SuiteDates {
-		if s.Unix > int64(asNumber(c.table().get(suiteDates.ofPath(s.Folder)))) {
+		if known, _ := c.suiteDateOf(s.Folder); s.Unix > known {
 			lacking.SuiteDates = append(lacking.SuiteDates, s)
 		}
 	}

@@ -13,6 +13,7 @@ type PathView struct {
 	immutable  []Immutable
 	tombstones map[PathHash]object.ID
 	dates      map[PathHash]int64
+	ownBudget  bool
 }
 
 // Paths returns the checkpoint's rules for paths.
@@ -63,7 +64,16 @@ func (v PathView) SuiteDate(folder string) (unix int64, found bool) {
 	return v.committed.SuiteDate(folder)
 }
 
-// Size bounds that of the checkpoint which will have these rules.
+// WithOwnBudget returns the view of an origin that gives tombstones a [Budget] of their own.
+func (v PathView) WithOwnBudget() PathView {
+	v.ownBudget = true
+	return v
+}
+
+// Size bounds what will be taken of the tombstones' budget. Before they had their own, the whole checkpoint counted.
 func (v PathView) Size() uint64 {
+	if v.ownBudget {
+		return v.committed.Used(ForTombstones) + uint64(len(v.tombstones))*PathRecordSize
+	}
 	return v.committed.Signed().Size + uint64(len(v.tombstones)+len(v.dates))*PathRecordSize
 }

@@ -42,6 +42,12 @@ func (r record) appendHeader(dst []byte) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(appendBytes(dst, r.key), r.seq), uint64(len(r.value)))
 }
 
+// size is that of the encoded record.
+func (r record) size() uint64 {
+	var header [96]byte
+	return uint64(len(r.appendHeader(header[:0])) + len(r.value))
+}
+
 // child returns the way to the record's bucket from a node at that depth.
 func (r record) child(depth int) int {
 	return int(r.bucket>>((levels-1-depth)*levelBits)) % fanout
@@ -72,18 +78,23 @@ func (n *node) bytes() uint64 {
 
 // get returns a record's value, which is empty if there is none.
 func (n *node) get(key string) string {
-	wanted := newRecord(key, 0, "")
+	r, _ := n.find(newRecord(key, 0, ""))
+	return r.value
+}
+
+// find returns the record that has another's key.
+func (n *node) find(wanted record) (_ record, found bool) {
 	for depth := 0; n != nil && depth < levels; depth++ {
 		n = n.children[wanted.child(depth)]
 	}
 	if n == nil {
-		return ""
+		return record{}, false
 	}
 	i, found := slices.BinarySearchFunc(n.records, wanted, compareRecords)
 	if !found {
-		return ""
+		return record{}, false
 	}
-	return n.records[i].value
+	return n.records[i], true
 }
 
 // with returns the table with records added or overwritten. They must be in order.

@@ -72,6 +72,9 @@ func (s *State) nextCheckpoint() *checkpoint.Draft {
 	if s.AtVersion8() {
 		draft.GroupGrants()
 	}
+	if s.AtVersion9() {
+		draft.GroupSuiteDates()
+	}
 	return draft
 }
 

@@ -170,15 +170,15 @@ func (t *grantTable) GrantsInForce() []control.Grant {
 	return grants
 }
 
-// grant is for the admin and registrars. It needs the size of the checkpoint, which lists their keys.
-func (t *grantTable) grant(by credential.Identity, g control.Grant, checkpointSize uint64, now time.Time) error {
-	if err := cmp.Or(t.checkMayGrant(by, g, checkpointSize), CheckGrant(g)); err != nil {
+// grant is for the admin and registrars. It needs room in the checkpoint, which lists their keys.
+func (t *grantTable) grant(by credential.Identity, g control.Grant, hasRoomFor func(claim) bool, now time.Time) error {
+	if err := cmp.Or(t.checkMayGrant(by, g, hasRoomFor), CheckGrant(g)); err != nil {
 		return err
 	}
 	if _, repeated := t.findGrant(g.Key); repeated {
 		return nil
 	}
-	if checkpointSize > checkpoint.MaxSize/2 {
+	if !hasRoomFor(anyGrant) {
 		return fail.As(fail.ErrUsage, "the checkpoint has no room for more grants")
 	}
 	if g.Name == string(credential.Admin) {

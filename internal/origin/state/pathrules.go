@@ -9,12 +9,8 @@ import (
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
-const (
-	// maxImmutableBytes bounds all the write-once patterns together.
-	maxImmutableBytes = 64 << 10
-	// roomForPaths is the size up to which a checkpoint takes new paths: about 200,000. Grants have room beyond it.
-	roomForPaths = checkpoint.MaxSize * 3 / 8
-)
+// maxImmutableBytes bounds all the write-once patterns together.
+const maxImmutableBytes = 64 << 10
 
 // AddImmutable declares write-once patterns. The leader has checked them against the versions up to Head.
 type AddImmutable struct {
@@ -52,16 +48,6 @@ func (s *State) addImmutable(by credential.Identity, a AddImmutable) error {
 		return err
 	}
 	s.unsigned.paths = checkpoint.PathRules{Immutable: all[known:], Tombstones: a.Tombstones}
-	return nil
-}
-
-// checkRoomForPaths refuses rules after which no checkpoint might be signed.
-func (s *State) checkRoomForPaths(rules checkpoint.PathRules) error {
-	added := s.checkpoint.NewPaths(rules)
-	size := s.checkpoint.Signed().Size + uint64(added+s.checkpoint.NewPaths(s.unsigned.paths))*checkpoint.PathRecordSize
-	if s.AtVersion8() && added > 0 && size > roomForPaths {
-		return fail.As(fail.ErrUsage, "nothing was changed: the origin has no room to remember %d more deleted immutable paths or apt suites", added)
-	}
 	return nil
 }
 

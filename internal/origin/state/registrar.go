@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -42,7 +41,7 @@ func (t *grantTable) checkMayManage(by credential.Identity, name string) error {
 }
 
 // checkMayGrant holds a registrar to new keys for mirrors.
-func (t *grantTable) checkMayGrant(by credential.Identity, g control.Grant, checkpointSize uint64) error {
+func (t *grantTable) checkMayGrant(by credential.Identity, g control.Grant, hasRoomFor func(claim) bool) error {
 	if err := t.checkMayManage(by, g.Name); err != nil {
 		return err
 	}
@@ -53,7 +52,7 @@ func (t *grantTable) checkMayGrant(by credential.Identity, g control.Grant, chec
 		return nil
 	case g.Role != credential.Mirror || suspended || malformed != nil:
 		return fail.As(control.ErrDenied, "registrar %q may grant only new keys for mirrors", by.Name)
-	case checkpointSize > checkpoint.MaxSize/4: // which leaves the admin some
+	case !hasRoomFor(registrarsGrant):
 		return fail.As(control.ErrDenied, "the checkpoint has no room for more grants by a registrar")
 	}
 	return nil

@@ -158,7 +158,7 @@ func (s *State) execute(c Command) Result {
 	case c.Grant != nil && c.By.Role == credential.Publisher && s.AtVersion8():
 		err = s.grantJob(c.By, *c.Grant, c.Time.Add(c.Slack))
 	case c.Grant != nil:
-		err = s.grant(c.By, *c.Grant, s.checkpoint.Signed().Size, c.Time.Add(c.Slack)) // its countdown keeps a late end from lengthening its life
+		err = s.grant(c.By, *c.Grant, s.hasRoomFor, c.Time.Add(c.Slack)) // its countdown keeps a late end from lengthening its life
 	case c.Revoke != "":
 		if err = s.revoke(c.By, c.Revoke); err == nil {
 			s.Late.noteRevoked(c.Revoke)

@@ -15,13 +15,6 @@ import (
 // If it has a [checkpoint.Warrant], it comes into force whenever that turns up. The warrant is kept for good, so that
 // an order comes back only once, and stays lifted.
 
-const (
-	// roomForWarrants is the size up to which a checkpoint takes them.
-	roomForWarrants = checkpoint.MaxSize * 3 / 4
-	// roomForBriefWarrants is that for keys that expire. A pipeline may revoke one for each job, and must leave room for grants.
-	roomForBriefWarrants = checkpoint.MaxSize * 3 / 8
-)
-
 var errNoRoomForWarrants = fail.As(fail.ErrUsage, "the checkpoint has no room for more signatures")
 
 // countersign keeps those of a caller's warrants that are for an order, a pattern, or for a key that it may revoke.
@@ -29,7 +22,7 @@ func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warran
 	if _, err := s.Authorize(by, control.MayGrantMirrors); err != nil || !s.AtVersion8() {
 		return err
 	}
-	if s.checkpoint.Signed().Size > roomForWarrants {
+	if !s.hasRoomFor(anyWarrant) {
 		return errNoRoomForWarrants
 	}
 	isAdmin := by.Role == credential.Admin
@@ -43,7 +36,7 @@ func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warran
 	for _, g := range s.allGrants() {
 		subject := checkpoint.RevocationSubject(g.Key)
 		allowed[subject] = isAdmin || roleOf(g) == credential.Mirror
-		if g.TTL != 0 && s.checkpoint.Signed().Size > roomForBriefWarrants {
+		if g.TTL != 0 && !s.hasRoomFor(briefWarrant) {
 			crowdedOut[subject] = true
 		}
 	}

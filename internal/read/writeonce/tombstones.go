@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A checkpoint takes tombstones of files until it is filesSize large, and doubts about single paths until doubtsSize.
+	// A checkpoint takes tombstones of files until they take filesSize, and doubts about single paths until doubtsSize.
 	// After that there is one doubt about the whole tree. So no deletion is refused for want of room.
 	filesSize  = checkpoint.MaxSize / 4
 	doubtsSize = checkpoint.MaxSize * 5 / 16
