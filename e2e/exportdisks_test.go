@@ -46,6 +46,17 @@ func TestAFullExportTakesARevertThoughItsStateIsOnThatDisk(t *testing.T) {
 	s.want("3", export+" 2>/dev/null")
 }
 
+func TestAnExclusionFreesAFullExport(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.mountOrSkip("disk", "mount -t tmpfs -o size=1m none")
+	s.sh("echo 1 >tree/index; slipway publish tree; slipway export disk/export")
+	s.sh("mkdir tree/iso; seq 400 | split -l1 - tree/iso/; echo 2 >tree/index; slipway publish tree")
+	s.wantExit(1, "no space left", "slipway export disk/export")
+	s.sh("cat /dev/zero >disk/filler || true")
+	s.want("2\n2", "slipway export disk/export --exclude iso/; cat disk/export/current/index")
+}
+
 func TestACacheThatHasUsedUpTheInodesTakesANewVersion(t *testing.T) {
 	need(t, "curl")
 	s := newLoneSite(t, time.Hour)

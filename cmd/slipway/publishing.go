@@ -59,7 +59,7 @@ func (o *requestOptions) addFlags(cmd *cobra.Command) {
 	o.addRequestFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringArrayVar(&o.allowKeys, "allow-key", nil, "publish the file at this `path` of the source even if it holds a Slipway key (repeatable)")
-	flags.StringArrayVar(&o.allowPrivate, "allow-private", nil, "publish the folders at and beneath this `path` of the source even if they are closed to others (repeatable)")
+	flags.StringArrayVar(&o.allowPrivate, "allow-private", nil, "publish what is at and beneath this `path` of the source even if it is closed to others (repeatable)")
 	flags.StringArrayVar(&o.allowStaged, "allow-staged", nil, "publish the changes at and beneath this `path` of the tree even if it has staged some there (repeatable)")
 }
 

@@ -54,7 +54,7 @@ func (p *Publisher) openArchive(ctx context.Context, input io.Reader) (*archive,
 		err = a.findLinkTargets(ctx, a.reader())
 	}
 	if err == nil {
-		err = a.refusePrivate(ctx, a.reader(), p.AllowPrivate)
+		err = a.refusePrivate(ctx, a.reader(), p.AllowPrivate, p.build)
 	}
 	if err != nil {
 		a.close()

@@ -98,8 +98,8 @@ type Publisher struct {
 	Exclude *pathlist.Rules
 	// AllowKeys names files of the source that may hold a Slipway key.
 	AllowKeys []string
-	// AllowPrivate names folders of the source that may be published though they are closed to others.
-	AllowPrivate workcopy.PrivateFolders
+	// AllowPrivate names paths of the source that may be published though they are closed to others.
+	AllowPrivate workcopy.PrivatePaths
 	// AllowStaged names paths of the source at and beneath which changes may be published though the tree has staged some.
 	AllowStaged []string
 	// AllowRebuilt lets a job succeed whose name has landed with other content.

@@ -3,6 +3,7 @@ package publish
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -28,7 +29,7 @@ type tarScan struct {
 	ignoreBytes uint64
 	hardLinks   bool
 	incremental bool
-	// anyOpen says that others may read some member, and anyClosed that some folder shuts them out.
+	// anyOpen says that others may read some member, and anyClosed that some member shuts them out.
 	anyOpen, anyClosed bool
 	// linkTargets are the excluded members whose content a hard link publishes.
 	linkTargets map[string]bool
@@ -105,28 +106,31 @@ func (s *tarScan) findLinkTargets(ctx context.Context, r io.Reader) error {
 func (s *tarScan) notePermissions(m member, p workcopy.Permissions) {
 	isDir := m.Kind == manifest.Dir
 	s.anyOpen = s.anyOpen || ((isDir || m.Kind == manifest.File) && p.Open())
-	s.anyClosed = s.anyClosed || (isDir && m.path != "" && p.Closed())
+	s.anyClosed = s.anyClosed || (m.path != "" && p.Hides(m.Kind, m.path))
 }
 
-// refusePrivate reads the tar once more, if it may publish a closed folder and isn't private throughout.
-func (s *tarScan) refusePrivate(ctx context.Context, r io.Reader, allowed workcopy.PrivateFolders) error {
+// refusePrivate reads the tar once more, if it may publish a closed member and isn't private throughout.
+func (s *tarScan) refusePrivate(ctx context.Context, r io.Reader, allowed workcopy.PrivatePaths, build workcopy.Builder) error {
 	if !s.anyOpen || !s.anyClosed {
 		return nil
 	}
 	filter := s.filter()
 	return walkTar(ctx, r, func(header *tar.Header, _ uint64, content io.Reader) error {
 		m, _ := describe(header) // a fault is reported when the member is read
-		if m.Kind != manifest.Dir || m.path == "" || !allowed.Refuses(m.path, workcopy.Permissions(header.Mode)) {
+		if m.path == "" || !allowed.Refuses(m.Kind, m.path, workcopy.Permissions(header.Mode)) {
 			return skipContent(content, m.Size)
 		}
-		excluded, err := filter.Excludes(m.path, true)
+		excluded, err := filter.Excludes(m.path, m.Kind == manifest.Dir)
 		if err != nil {
 			return err
 		}
-		if excluded {
-			return nil
+		if excluded && !s.linkTargets[m.path] {
+			return skipContent(content, m.Size)
 		}
-		return workcopy.RefusePrivate(m.path)
+		if m.Kind == manifest.File && m.Size <= workcopy.MaxKeyFile {
+			_, err = build(m.path, io.LimitReader(content, int64(m.Size)), manifest.Discard)
+		}
+		return cmp.Or(err, workcopy.RefusePrivate(m.path))
 	})
 }
 

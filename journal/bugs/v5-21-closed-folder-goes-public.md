@@ -1,6 +1,6 @@
 # A folder that is closed to others is published without a word
 
-State: partly fixed (a closed file, and a source that is closed throughout, still pass)
+State: partly fixed (a source that is closed throughout still passes; [closed files](file-closed-to-others-is-published.md) are refused since 0.9.0)
 
 **Found by** a model that tried 0.5.0 as a release engineer would.
 

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
@@ -28,7 +30,7 @@ func historyKey(path string, e manifest.Entry) []byte {
 
 // departureOf says how some content last left a path.
 func (c *cursor) departureOf(path string, e manifest.Entry) departure {
-	if c.it == nil || !isLeaf(e) {
+	if c.it == nil || !isLeaf(e) || isFormerIndex(path) {
 		return neverLeft
 	}
 	key := historyKey(path, e)
@@ -38,6 +40,11 @@ func (c *cursor) departureOf(path string, e manifest.Entry) departure {
 	value, err := c.it.ValueAndErr()
 	c.err = err
 	return departure(value)
+}
+
+// isFormerIndex reports whether a path is where repo-add keeps the previous database, which no reader uses.
+func isFormerIndex(path string) bool {
+	return strings.HasSuffix(strings.TrimSuffix(path, ".sig"), ".old") && filename.IsRewritten(path)
 }
 
 // RefuseReturns refuses every edit that takes a path back to content that it has had.

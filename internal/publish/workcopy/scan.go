@@ -59,8 +59,8 @@ type Scan struct {
 	// Exclude, unless nil, leaves paths out, and so do the tree's ignore files.
 	// What the record has at such a path stays as it is.
 	Exclude *pathlist.Rules
-	// AllowPrivate names the closed folders that may be published.
-	AllowPrivate PrivateFolders
+	// AllowPrivate names the closed paths that may be published.
+	AllowPrivate PrivatePaths
 	// KeepTimes stamps each new entry with its modification time.
 	KeepTimes bool
 	// Copies, if set, gathers renamed and copied directories, whose objects then
@@ -330,6 +330,10 @@ func (w *worker) readFile(dir *folder, old, file fileState) (err error) {
 	var now fileState
 	if refusal := w.checkPrivate(dir, file); refusal != nil { // before any of it is uploaded
 		err = refusal
+		if file.Size <= MaxKeyFile {
+			_, keyErr := fileHasher{w.files.build, manifest.Discard, &w.Tally.Bytes}.read(w.ctx, dir, file)
+			err = cmp.Or(keyErr, refusal)
+		}
 	} else if likely, ok := w.likelyContent(dir, old, file); ok {
 		now, err = w.readLikely(dir, likely, file)
 	} else {

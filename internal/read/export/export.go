@@ -241,7 +241,7 @@ func (e *Export) update(ctx context.Context, following bool) (*session.Session, 
 		again := errors.Is(err, errNewOrders)
 		if isFull(err) {
 			again = e.makeRoom()
-			superseded := errors.Is(err, errNewVersion) || s != nil && s.Root().Version != e.state.Fetching
+			superseded := errors.Is(err, errNewVersion) || s != nil && (s.Root().Version != e.state.Fetching || e.excludesOthers())
 			if !again && !discarded && superseded {
 				discarded = true
 				again = e.discardWorkTree()

@@ -1,7 +1,6 @@
 package export
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,6 +18,11 @@ import (
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
+// excludesOthers reports whether the exclusions are other than the log's.
+func (e *Export) excludesOthers() bool {
+	return !slices.EqualFunc(e.state.Head.Exclude, e.opts.Exclude, func(logged []byte, given string) bool { return string(logged) == given })
+}
+
 // plan brings the log to a session's version. That costs what has changed, while versions
 // rise with no recovery, no time is ahead, the exclusions are the same and a server has the last version. Otherwise it compares everything.
 func (e *Export) plan(ctx context.Context, s *session.Session) error {
@@ -31,7 +35,7 @@ func (e *Export) plan(ctx context.Context, s *session.Session) error {
 		next.Exclude = append(next.Exclude, []byte(pattern))
 	}
 	sameView := last.KeepsLostFound && next.Version >= last.Version && trust.Epoch(next.Version) == trust.Epoch(last.Version) &&
-		slices.EqualFunc(last.Exclude, next.Exclude, bytes.Equal) && len(e.state.Orders.Restore) == 0
+		!e.excludesOthers() && len(e.state.Orders.Restore) == 0
 	if sameView && next.Version == last.Version {
 		return nil
 	}
