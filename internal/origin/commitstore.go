@@ -15,7 +15,7 @@ import (
 // newJudge prepares the request for package commit.
 func (p *publication) newJudge(base *object.ID) *commit.Commit {
 	return commit.New(commitStore{p}, commit.Request{
-		Request: p.Request, Grant: p.grant, Unguarded: control.SmallDeletion, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
+		Request: p.Request, Grant: p.grant, Owner: p.by.OwnersKey(), Unguarded: control.SmallDeletion, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
 		Returned: p.staged != nil && view(p.replica, func(s *state.State) bool { return s.IsReturned(p.FromStage.Name) }),
 		Changes:  func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
 	})

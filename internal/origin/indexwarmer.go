@@ -10,6 +10,9 @@ import (
 	"github.com/harborline/slipway/internal/origin/indexguard"
 )
 
+// indexesDirName has what the guard keeps of the head's indexes.
+const indexesDirName = "indexes"
+
 // warmInterval bounds how much of the head's indexes a new leader has yet to read.
 const warmInterval = 30 * time.Second
 

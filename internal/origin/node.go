@@ -138,7 +138,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	peers := peer.NewClients(c.ID, asClient, host.Dial, uplink.RoundTrip, host.Logger)
 	peers.OwnMirrors = wire.Literal(c.Repo.Mirrors)
 	defer peers.Close()
-	r, err := newReplica(c, objects, health, peers, host.Logger)
+	r, err := newReplica(c, host.Dir, objects, health, peers, host.Logger)
 	if err != nil {
 		return err
 	}

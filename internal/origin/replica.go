@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,7 +91,7 @@ type replica struct {
 	reconcileErr atomic.Pointer[error] // why the store is behind the state
 }
 
-func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer.Clients, log *slog.Logger) (*replica, error) {
+func newReplica(c Config, dir string, objects *store.Store, health *disk.Health, peers *peer.Clients, log *slog.Logger) (*replica, error) {
 	first, err := c.Repo.Chain()
 	if err != nil {
 		return nil, err
@@ -112,7 +113,7 @@ func newReplica(c Config, objects *store.Store, health *disk.Health, peers *peer
 		fetcher: &replication.Fetcher{Store: objects, Board: board, Clients: peers},
 		inbox:   &replication.Inbox{Store: objects, Leases: leases, Priority: priority.NewGate()},
 		leases:  leases, entryRefs: refkeeper.New(objects, refs.Entry), recordRefs: refkeeper.New(objects, refs.Record), patches: patches,
-		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{}, indexes: indexguard.New(),
+		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{}, indexes: indexguard.New(filepath.Join(dir, indexesDirName)),
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
 	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Forecasts: r.patches.Forecasts(),

@@ -2,7 +2,6 @@
 package decompress
 
 import (
-	"bufio"
 	"bytes"
 	"compress/bzip2"
 	"io"
@@ -25,18 +24,19 @@ const (
 
 // A Codec is a compressor that tar programs run by an option.
 type Codec struct {
-	Name, magic string
-	Open        func(io.Reader) (io.Reader, error)
+	Name, Extension string
+	magic           string
+	Open            func(io.Reader) (io.Reader, error)
 	// NoStream is the decoder's error for bytes that follow a whole stream but begin no other.
 	NoStream error
 }
 
 var codecs = []Codec{
-	{"gzip", GzipMagic, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
-	{"bzip2", Bzip2Magic, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
-	{"xz", XzMagic, func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
-	{"zstd", ZstdMagic, openZstd, zstd.ErrMagicMismatch},
-	{"zstd", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame
+	{"gzip", ".gz", GzipMagic, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
+	{"bzip2", ".bz2", Bzip2Magic, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
+	{"xz", ".xz", XzMagic, func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
+	{"zstd", ".zst", ZstdMagic, openZstd, zstd.ErrMagicMismatch},
+	{"zstd", ".zst", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame
 }
 
 func openZstd(r io.Reader) (io.Reader, error) {
@@ -53,20 +53,6 @@ func CodecOf(start []byte) (Codec, bool) {
 	return Codec{}, false
 }
 
-// Reader returns a stream's plain bytes, whether or not it is compressed.
-func Reader(stream io.Reader) (io.Reader, error) {
-	raw := bufio.NewReader(stream)
-	start, _ := raw.Peek(len(XzMagic)) // the first read meets any error again
-	c, compressed := CodecOf(start)
-	switch {
-	case !compressed:
-		return raw, nil
-	case c.magic == XzMagic: // whose decoder takes a cut between blocks for the end. A whole stream may have padding.
-		return c.Open(io.MultiReader(raw, bytes.NewReader(make([]byte, 16))))
-	}
-	return c.Open(raw)
-}
-
 // emptyXzSize is that of a stream with no block.
 const emptyXzSize = 32
 
@@ -75,7 +61,11 @@ func IsEmpty(file []byte) bool {
 	if bytes.HasPrefix(file, []byte(XzMagic)) { // whose decoder takes as much memory as a block asks for
 		return len(file) == emptyXzSize
 	}
-	plain, err := Reader(bytes.NewReader(file))
+	c, compressed := CodecOf(file)
+	if !compressed {
+		return len(file) == 0
+	}
+	plain, err := c.Open(bytes.NewReader(file))
 	if err != nil {
 		return false
 	}

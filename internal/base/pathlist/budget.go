@@ -54,6 +54,11 @@ func (b *Budget) With(above *Rules, dir, text string) (*Rules, error) {
 	return b.compile(above, text, func() (*Rules, error) { return above.With(dir, strings.NewReader(text)) })
 }
 
+// WithFile is With for a file of another name, by its path.
+func (b *Budget) WithFile(above *Rules, path, text string) (*Rules, error) {
+	return b.compile(above, text, func() (*Rules, error) { return above.withFile(path, strings.NewReader(text)) })
+}
+
 func (b *Budget) compile(above *Rules, text string, compile func() (*Rules, error)) (*Rules, error) {
 	size := cost{
 		bytes: above.cost.bytes + len(text) + len(above.patterns), // which are copied

@@ -81,10 +81,14 @@ func (r *Rules) CommandLine() *Rules {
 
 // With returns the rules that hold inside dir, given its ignore file.
 func (r *Rules) With(dir string, file io.Reader) (*Rules, error) {
+	return r.withFile(manifest.Join(dir, IgnoreFile), file)
+}
+
+func (r *Rules) withFile(name string, file io.Reader) (*Rules, error) {
 	if r == nil {
 		return nil, nil
 	}
-	name := manifest.Join(dir, IgnoreFile)
+	dir := manifest.Parent(name)
 	text, err := io.ReadAll(io.LimitReader(config.Text(file), config.MaxSize+1))
 	switch {
 	case err != nil:

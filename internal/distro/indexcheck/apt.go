@@ -46,7 +46,8 @@ func (c *checker) expectForApt(index string, want expectation) {
 // parseForApt returns errNoIndex for a text outside dists that names no file.
 func (c *checker) parseForApt(format indexfile.Format, index string, visit func(*indexfile.File)) (indexfile.Info, error) {
 	info, err := c.parse(format, index, visit)
-	if _, inDists := indexfile.ArchiveRoot(index); err == nil && !inDists && !info.Recognized && !info.Blank {
+	_, inDists := indexfile.ArchiveRoot(index)
+	if (err == nil || errors.Is(err, indexfile.ErrCutOff)) && !inDists && !info.Recognized && !info.Blank {
 		return info, errNoIndex
 	}
 	return info, errors.Join(err, info.Flaw)
@@ -81,6 +82,8 @@ func (c *checker) readRelease(index string) error {
 		if plain, listsPlain := byPath[stem]; isThere && listsPlain && stem != want.path && !indexfile.HasUnreadCompression(want.path) {
 			plain.path, plain.decompressed = want.path, true
 			c.expect(index, plain)
+		} else if isThere && !listsPlain && indexfile.FormatOf(stem) == indexfile.AptList {
+			c.wrong(index, want.path, errors.New("is listed without its uncompressed form, so apt takes it for empty; make the Release while that is there"))
 		}
 		c.expectByHash(index, want)
 	}
@@ -104,25 +107,56 @@ func (c *checker) expectByHash(index string, want expectation) {
 }
 
 // readAptList checks the files that a Packages or Sources names.
-func (c *checker) readAptList(index string) error {
-	base, flat := indexfile.Base(indexfile.AptList, index)
-	_, err := c.parseForApt(indexfile.AptList, index, func(file *indexfile.File) {
-		if flat {
-			base, flat = c.flatBase(index, string(file.Name)), false
-		}
-		c.expectForApt(index, expectationOf(base, file))
-	})
+func (c *checker) readAptList(realPath string, reading indexfile.Reading) error {
+	index := reading.At
+	if unlisted, _ := c.links.IsUnlisted(realPath, reading.Bases[0], c.realFolder, c.listingIn); unlisted { // neither fails
+		return errNoIndex
+	}
+	if indexfile.HasUnreadCompression(index) && slices.ContainsFunc(indexfile.Forms(index), func(form string) bool { return !indexfile.HasUnreadCompression(form) && c.tree.has(form) }) {
+		return errNoIndex // apt takes the other
+	}
+	base := c.baseOf(reading)
+	_, err := c.parseForApt(indexfile.AptList, index, func(file *indexfile.File) { c.expectForApt(index, expectationOf(base, file)) })
 	return err
 }
 
-// flatBase returns the nearest folder from which the first name in a flat repository's index leads somewhere.
-func (c *checker) flatBase(index, first string) string {
-	for dir := path.Dir(index); ; dir = path.Dir(dir) {
-		if c.tree.has(path.Join(dir, first)) {
-			return dir
-		}
-		if dir == "." {
-			return path.Dir(index)
-		}
+// baseOf chooses as [indexfile.Reading] says.
+func (c *checker) baseOf(reading indexfile.Reading) string {
+	if len(reading.Bases) == 1 {
+		return reading.Bases[0]
 	}
+	var first []string
+	_, _ = c.parse(indexfile.AptList, reading.At, func(file *indexfile.File) { // the next reading meets any error again
+		if len(first) < indexfile.BaseProbes {
+			first = append(first, string(file.Name))
+		}
+	})
+	leadsToFile := func(base string) bool {
+		return slices.ContainsFunc(first, func(name string) bool {
+			_, err := c.tree.resolve(path.Join(base, name))
+			return err == nil
+		})
+	}
+	return reading.Bases[max(slices.IndexFunc(reading.Bases, leadsToFile), 0)]
+}
+
+func (c *checker) realFolder(name string) (string, error) {
+	realPath, _, _ := c.tree.follow(name) // which is "" if it leads nowhere
+	return realPath, nil
+}
+
+// listingIn is as [indexfile.Links.IsUnlisted] needs it.
+func (c *checker) listingIn(dir string) (lists func(string) bool, _ error) {
+	listed, known := c.listings[dir]
+	if !known {
+		listed = map[string]bool{}
+		for _, name := range []string{"InRelease", "Release"} {
+			_, _ = c.parse(indexfile.Release, path.Join(dir, name), func(file *indexfile.File) { listed[path.Clean(string(file.Name))] = true }) // which has its own turn
+		}
+		c.listings[dir] = listed
+	}
+	if len(listed) == 0 {
+		return nil, nil
+	}
+	return func(name string) bool { return listed[name] }, nil
 }

@@ -2,6 +2,7 @@ package indexcheck
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -19,64 +20,77 @@ import (
 var errNoIndex = errors.New("not an index")
 
 // readAs passes each file that an index names to [checker.expect].
-func (c *checker) readAs(format indexfile.Format, index string) error {
-	if indexfile.HasUnreadCompression(index) {
-		return errors.New("only gzip, bzip2, xz and zstd can be; if another form of it has the same packages, --skip this one")
-	}
+func (c *checker) readAs(format indexfile.Format, realPath string, reading indexfile.Reading) error {
 	switch format {
 	case indexfile.Release:
-		return c.readRelease(index)
+		return c.readRelease(reading.At)
 	case indexfile.AptList:
-		return c.readAptList(index)
+		return c.readAptList(realPath, reading)
 	case indexfile.Repomd:
-		return c.readRepomd(index)
+		return c.readRepomd(reading.At, reading.Bases[0])
 	case indexfile.Pacman:
-		return c.readPacman(index)
+		return c.readPacman(reading.At)
 	default:
-		return c.readRepodata(index)
+		return c.readRepodata(reading.At)
 	}
 }
 
+// parse also fails for a file whose compression isn't that of its name, by which clients choose their decoder.
+// pacman goes by the content.
 func (c *checker) parse(format indexfile.Format, index string, visit func(*indexfile.File)) (info indexfile.Info, _ error) {
-	err := c.read(index, func(plain io.Reader) (err error) {
+	err := c.read(index, func(plain *indexfile.Plain) (err error) {
 		info, err = indexfile.Parse(format, plain, visit)
+		named := index[len(indexfile.Stem(index)):]
+		isLenient := format == indexfile.AptList && plain.Compression == "" && named == ".gz" && !info.Blank // as zlib is
+		if err == nil && (format == indexfile.AptList || format == indexfile.Conda) && plain.Compression != named && !isLenient {
+			return errors.New("it isn't compressed as its name says")
+		}
 		return err
 	})
 	return info, err
 }
 
-// readRepomd checks the metadata that repomd.xml names, and the packages that its primary list does.
-func (c *checker) readRepomd(index string) error {
-	base, _ := indexfile.Base(indexfile.Repomd, index)
-	primary := ""
+// readRepomd checks the metadata that repomd.xml names, and the packages that each form of its primary list does.
+func (c *checker) readRepomd(index, base string) error {
+	var primaries indexfile.Primaries
 	read := func(format indexfile.Format, name string) error {
 		info, err := c.parse(format, name, func(file *indexfile.File) {
-			want := expectationOf(base, file)
-			if c.expect(name, want); file.Primary {
-				primary = want.path
-			}
+			c.expect(name, expectationOf(base, file))
+			primaries.Note(file)
 		})
-		if err := cmp.Or(err, info.Flaw); err != nil {
+		if err := cmp.Or(err, info.Flaw); err != nil || format == indexfile.PrimaryDatabase {
 			return err
 		}
 		return c.read(name, checkXML)
 	}
-	switch err := read(indexfile.Repomd, index); {
-	case err != nil:
+	if err := read(indexfile.Repomd, index); err != nil {
 		return err
-	case primary == "":
-		return errors.New("it names no primary list of packages")
-	case !c.tree.has(primary): // which has been reported
-		return nil
 	}
-	if err := read(indexfile.Primary, primary); err != nil {
-		return fmt.Errorf("%q: %v", primary, err) //nolint:errorlint // the index is one, whatever its list is
+	if primaries.XML == "" {
+		return errors.New("it names no primary list of packages")
+	}
+	for format, name := range primaries.Forms() {
+		name = path.Join(base, name)
+		if !c.tree.has(name) || (format == indexfile.PrimaryDatabase && c.isMadeFrom(name, primaries.Sum)) { // the first has been reported
+			continue
+		}
+		if err := read(format, name); err != nil && (name == path.Join(base, primaries.XML) || !errors.Is(err, indexfile.ErrCompression)) {
+			return fmt.Errorf("%q: %v", name, err) //nolint:errorlint // the index is one, whatever its list is
+		}
 	}
 	return nil
 }
 
+func (c *checker) isMadeFrom(database, sum string) (is bool) {
+	_ = c.read(database, func(plain *indexfile.Plain) error { // or else it is read again, and reported
+		is = indexfile.IsMadeFrom(plain, sum)
+		return nil
+	})
+	return is
+}
+
 // checkXML refuses, as dnf does, a mistake in any tag. The parser looks at only a few.
-func checkXML(plain io.Reader) error {
+func checkXML(plain *indexfile.Plain) error {
 	decoder := xml.NewDecoder(plain)
 	decoder.CharsetReader = func(_ string, text io.Reader) (io.Reader, error) {
 		return charmap.ISO8859_1.NewDecoder().Reader(text), nil
@@ -104,23 +118,42 @@ func (c *checker) readPacman(index string) error {
 		}
 	})
 	// Other programs' files end in .db too.
-	namedAsTar := path.Ext(indexfile.Stem(resolved)) == ".tar" ||
-		slices.ContainsFunc(append([]string{""}, indexfile.Compressions...), func(ext string) bool { return c.tree.has(index + ".tar" + ext) })
+	namedAsTar := path.Ext(indexfile.Stem(resolved)) == ".tar" || slices.ContainsFunc(indexfile.Forms(index+".tar"), c.tree.has)
 	if !info.Recognized && !namedAsTar {
 		return errNoIndex
 	}
 	return cmp.Or(err, info.Flaw)
 }
 
+// A form is one of a conda index, with the sum of the digests of what it names.
+type form struct {
+	path  string
+	names uint64
+}
+
 // readRepodata checks the packages of a conda channel. They lie beside its index, unless that gives a base URL.
+// Its forms must agree, since clients take the compressed one, and no other file vouches for that.
 func (c *checker) readRepodata(index string) error {
-	info, err := c.parse(indexfile.Conda, index, func(*indexfile.File) {}) // the URL may follow the packages
-	if err := cmp.Or(err, info.Flaw); err != nil || info.Elsewhere {
+	own := form{path: index}
+	info, err := c.parse(indexfile.Conda, index, func(file *indexfile.File) { // the URL may follow the packages
+		id := digestOf(expectationOf(".", file))
+		own.names += binary.BigEndian.Uint64(id[:])
+	})
+	if err := cmp.Or(err, info.Flaw); err != nil {
 		return err
 	}
-	if !info.Recognized {
+	if !info.Recognized && !info.Blank && !info.Elsewhere {
 		return errNoIndex
 	}
-	_, err = c.parse(indexfile.Conda, index, func(file *indexfile.File) { c.expect(index, expectationOf(path.Dir(index), file)) })
+	if first, found := c.channels[indexfile.Stem(index)]; !found {
+		c.channels[indexfile.Stem(index)] = own
+	} else if first.names != own.names {
+		c.problem("%q and %q name different packages; make each form again", first.path, index)
+	}
+	if info.Elsewhere {
+		return nil
+	}
+	base := path.Join(path.Dir(index), info.Folder)
+	_, err = c.parse(indexfile.Conda, index, func(file *indexfile.File) { c.expect(index, expectationOf(base, file)) })
 	return err
 }

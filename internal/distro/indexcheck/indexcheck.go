@@ -19,7 +19,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
 	"github.com/harborline/slipway/internal/distro/indexfile"
@@ -60,9 +59,11 @@ type checker struct {
 	hashers errgroup.Group
 	seen    map[digest]bool // of each expectation so far
 
-	outerReleases  []string        // outside dists, and not yet read
-	linkedReleases map[string]bool // the real paths of those in dists
-	badPartial     bool            // a malformed [indexfile.PartialFile] has been reported
+	links indexfile.Links
+	// channels has what the first form of each conda index names, by its stem, and listings what each suite's Release does, by its folder.
+	channels   map[string]form
+	listings   map[string]map[string]bool
+	badPartial bool // a malformed [indexfile.PartialFile] has been reported
 
 	mu     sync.Mutex
 	report Report
@@ -75,14 +76,9 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	c := &checker{ctx: ctx, tree: t, skip: pathlist.Filter{Rules: o.Skip}, cache: openCache(o.CacheDir, t.dir), seen: map[digest]bool{}, linkedReleases: map[string]bool{}}
+	c := &checker{ctx: ctx, tree: t, skip: pathlist.Filter{Rules: o.Skip}, cache: openCache(o.CacheDir, t.dir), seen: map[digest]bool{}, channels: map[string]form{}, listings: map[string]map[string]bool{}}
 	c.hashers.SetLimit(workcopy.Workers())
-	err = c.walk(".", false)
-	for _, name := range c.outerReleases {
-		if !c.linkedReleases[name] {
-			c.readIndex(name, indexfile.Release)
-		}
-	}
+	err = c.readAll()
 	_ = c.hashers.Wait() // they report problems, and return no error
 	c.cache.save(err == nil && c.report.ProblemCount == 0)
 	switch {
@@ -98,66 +94,11 @@ func Check(ctx context.Context, dir string, o Options) (Report, error) {
 	return c.report, nil
 }
 
-// walk reads the indexes in a folder. It follows no symlink to a folder from behind another.
-func (c *checker) walk(dir string, linked bool) error {
-	entries, err := c.tree.list(dir)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		name := path.Join(dir, entry.Name())
-		format := indexfile.FormatOf(name)
-		follow := !linked && entry.Type() == fs.ModeSymlink && c.movesIndexes(name)
-		if format == indexfile.None && !entry.IsDir() && !follow {
-			continue
-		}
-		excluded, err := c.tree.excluded.Excludes(name, entry.IsDir())
-		switch {
-		case err != nil:
-			return err
-		case excluded || c.skips(name, entry.IsDir()):
-		case entry.IsDir() || follow:
-			if err := c.walk(name, linked || follow); err != nil {
-				return err
-			}
-		case format == indexfile.Release:
-			c.meetRelease(name)
-		default:
-			c.readIndex(name, format)
-		}
-	}
-	return c.ctx.Err()
-}
-
-// meetRelease puts off one outside dists. Debian keeps those in zzz-dists, and clients read them only through symlinks in dists.
-func (c *checker) meetRelease(name string) {
-	if _, inDists := indexfile.ArchiveRoot(name); !inDists {
-		c.outerReleases = append(c.outerReleases, name)
-		return
-	}
-	if target, err := c.tree.resolve(name); err == nil {
-		c.linkedReleases[target] = true
-	}
-	c.readIndex(name, indexfile.Release)
-}
-
-// movesIndexes reports whether a symlink leads to a folder of indexes, and has clients look for their packages elsewhere than its real path does.
-func (c *checker) movesIndexes(link string) bool {
-	const index = "/index"
-	root, inDists := indexfile.ArchiveRoot(link + index)
-	if !inDists && path.Base(link) != "repodata" {
-		return false
-	}
-	target, mode, err := c.tree.follow(link)
-	if err != nil || !mode.IsDir() || target == "." || strings.HasPrefix(link, target+"/") {
-		return false
-	}
-	realRoot, reallyInDists := indexfile.ArchiveRoot(target + index)
-	return !inDists || !reallyInDists || realRoot != root
-}
-
-func (c *checker) readIndex(name string, format indexfile.Format) {
-	err := c.readAs(format, name)
+// readIndex takes its real path.
+func (c *checker) readIndex(realPath string, reading indexfile.Reading) {
+	name := reading.At
+	format := indexfile.FormatOf(name)
+	err := c.readAs(format, realPath, reading)
 	if errors.Is(err, errNoIndex) {
 		return
 	}
@@ -185,12 +126,17 @@ func (c *checker) needsNo(name string) bool {
 	if c.skips(name, false) {
 		return true
 	}
-	partial, err := c.tree.partial.Excludes(name, false)
+	return c.isDeclared(name) && !c.tree.has(name)
+}
+
+// isDeclared reports whether an [indexfile.PartialFile] matches a path.
+func (c *checker) isDeclared(name string) bool {
+	declared, err := c.tree.partial.Has(name)
 	if err != nil && !c.badPartial {
 		c.badPartial = true
 		c.problem("%v", err)
 	}
-	return partial && !c.tree.has(name)
+	return declared
 }
 
 // An expectation is what an index says of a file.
@@ -268,7 +214,7 @@ func (c *checker) compare(file *os.File, want expectation) error {
 	c.count(&c.report.Hashed, want)
 	match := matchSums
 	if want.decompressed {
-		match = matchDecompressed
+		match = c.matchDecompressed
 	}
 	if err := match(interruptible{c.ctx, file}, want); err != nil {
 		return err
@@ -277,12 +223,8 @@ func (c *checker) compare(file *os.File, want expectation) error {
 	return nil
 }
 
-func matchDecompressed(content io.Reader, want expectation) error {
-	plain, err := decompress.Reader(content)
-	if err == nil {
-		err = matchSums(io.LimitReader(plain, want.size+1), want)
-	}
-	if err != nil {
+func (c *checker) matchDecompressed(content io.Reader, want expectation) error {
+	if err := matchSums(io.LimitReader(c.decompress(content), want.size+1), want); err != nil {
 		return fmt.Errorf("isn't %q once decompressed: %w", indexfile.Stem(want.path), err)
 	}
 	return nil
@@ -291,7 +233,7 @@ func matchDecompressed(content io.Reader, want expectation) error {
 func matchSums(content io.Reader, want expectation) error {
 	hashes, writers := make([]hash.Hash, len(want.sums)), make([]io.Writer, len(want.sums))
 	for i, sum := range want.sums {
-		hashes[i] = algorithms[sum.algorithm]()
+		hashes[i] = sum.algorithm.New()
 		writers[i] = hashes[i]
 	}
 	if _, err := io.Copy(io.MultiWriter(writers...), content); err != nil {

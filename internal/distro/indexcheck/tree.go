@@ -2,13 +2,8 @@ package indexcheck
 
 import (
 	"cmp"
-	"crypto/md5"
-	"crypto/sha1"
-	"crypto/sha256"
-	"crypto/sha512"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"io/fs"
 	"os"
@@ -17,17 +12,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
 	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
-
-var algorithms = map[indexfile.Algorithm]func() hash.Hash{
-	indexfile.MD5: md5.New, indexfile.SHA1: sha1.New, indexfile.SHA224: sha256.New224,
-	indexfile.SHA256: sha256.New, indexfile.SHA384: sha512.New384, indexfile.SHA512: sha512.New,
-}
 
 // maxLinks is as many symlinks as Linux follows in one path.
 const maxLinks = 40
@@ -41,7 +31,7 @@ var (
 type tree struct {
 	dir      string
 	excluded *pathlist.Filter
-	partial  pathlist.Filter // see [indexfile.PartialFile]
+	partial  *indexguard.Exemptions
 	folders  map[string]bool // that are known to be published, and no symlinks
 }
 
@@ -54,23 +44,19 @@ func openTree(dir string, exclude *pathlist.Rules) (*tree, error) {
 		return nil, fail.As(fail.ErrUsage, "%q is not a folder: %w", dir, errors.Unwrap(err))
 	}
 	t := &tree{dir: dir, excluded: workcopy.Filter(dir, exclude), folders: map[string]bool{".": true}}
-	t.partial.Enter = t.addPartial
+	t.partial = indexguard.NewExemptions(t.copyStart)
 	return t, nil
 }
 
-// addPartial adds a folder's patterns for what the archive lacks on purpose, if it has any.
-func (t *tree) addPartial(dir string, above *pathlist.Rules) (*pathlist.Rules, error) {
-	name := path.Join(dir, indexfile.PartialFile)
+// copyStart copies nothing of a file that it can't open, so that what is missing is reported.
+func (t *tree) copyStart(name string, to io.Writer, most int64) error {
 	file, err := t.open(name)
 	if err != nil {
-		return above, nil // then what is missing is reported
+		return nil
 	}
 	defer file.Close()
-	rules, err := above.With(dir, file)
-	if err != nil {
-		return nil, fmt.Errorf("%q can't be read: %w", name, err)
-	}
-	return rules, nil
+	_, err = io.Copy(to, io.LimitReader(file, most))
+	return err
 }
 
 func isInside(name string) bool {
@@ -173,7 +159,7 @@ func (t *tree) has(name string) bool {
 }
 
 // read calls parse with the content of an index, which may be compressed.
-func (c *checker) read(index string, parse func(plain io.Reader) error) error {
+func (c *checker) read(index string, parse func(*indexfile.Plain) error) error {
 	file, err := c.tree.open(index)
 	if errors.Is(err, errNotAFile) { // such as a symlink to an rpm repository's folder "Packages"
 		return errNoIndex
@@ -182,9 +168,9 @@ func (c *checker) read(index string, parse func(plain io.Reader) error) error {
 		return err
 	}
 	defer file.Close()
-	plain, err := decompress.Reader(interruptible{c.ctx, file})
-	if err != nil {
-		return err
-	}
-	return parse(plain)
+	return parse(c.decompress(file))
+}
+
+func (c *checker) decompress(content io.Reader) *indexfile.Plain {
+	return indexfile.Open(content, indexfile.NewMeter(c.ctx, nil))
 }

@@ -11,6 +11,7 @@ type controlParser struct {
 	Info
 	format Format
 	visit  func(*File)
+	memory scratch
 
 	partial []byte // a line whose end is still to come
 	armor   armor
@@ -34,20 +35,25 @@ type armor uint8
 const (
 	inText armor = iota
 	inHeader
+	inMessage
 	inSignature
+	pastSignature
 )
 
-func newControlParser(format Format, visit func(*File)) *controlParser {
-	return &controlParser{Info: Info{Blank: true}, format: format, visit: visit, binary: File{Size: UnknownSize}}
+// listedBytes is what a parser takes for each file of a stanza, besides its text.
+const listedBytes = 512
+
+func newControlParser(format Format, meter *Meter, visit func(*File)) *controlParser {
+	return &controlParser{Info: Info{Blank: format == AptList}, format: format, visit: visit, memory: scratch{meter: meter}, binary: File{Size: UnknownSize}}
 }
 
-func parseControl(format Format, plain io.Reader, visit func(*File)) (Info, error) {
-	p := newControlParser(format, visit)
-	if _, err := io.Copy(p, plain); err != nil {
-		return p.Info, err
+func parseControl(format Format, plain *Plain, visit func(*File)) (Info, error) {
+	p := newControlParser(format, plain.meter, visit)
+	_, err := io.CopyBuffer(p, plain, make([]byte, smallText/2))
+	if err == nil {
+		err = p.end()
 	}
-	p.end()
-	return p.Info, nil
+	return p.Info, err
 }
 
 func (p *controlParser) Write(text []byte) (int, error) {
@@ -68,14 +74,26 @@ func (p *controlParser) Write(text []byte) (int, error) {
 	if p.read+len(p.partial) > maxRecord {
 		return 0, errTooLong
 	}
-	return len(text), nil
+	return len(text), p.countMemory()
 }
 
-// end takes the text's end as that of a stanza.
-func (p *controlParser) end() {
-	p.line(p.partial)
-	p.partial = p.partial[:0]
-	p.endStanza()
+func (p *controlParser) countMemory() error {
+	return p.memory.need(2*(p.read+len(p.partial)) + listedBytes*len(p.listed))
+}
+
+// end takes the text's end as that of a stanza, unless it plainly isn't.
+func (p *controlParser) end() error {
+	inLine := len(p.partial) > 0
+	if inLine {
+		p.line(p.partial)
+		p.partial = p.partial[:0]
+	}
+	sum := len(p.binary.Sums[SHA256])
+	isCut := (p.hasPackage && len(p.binary.Name)+len(p.listed) == 0) || (inLine && sum > 0 && sum < SHA256.hexLength())
+	if p.endStanza(); isCut || (p.armor != inText && p.armor != pastSignature) {
+		return ErrCutOff
+	}
+	return p.memory.meter.Err()
 }
 
 func (p *controlParser) line(line []byte) {
@@ -101,8 +119,10 @@ func (p *controlParser) line(line []byte) {
 func (p *controlParser) isArmor(line []byte) bool {
 	switch {
 	case p.armor == inHeader && len(line) == 0:
-		p.armor = inText
-	case p.armor != inText:
+		p.armor = inMessage
+	case p.armor == inSignature && bytes.HasPrefix(line, []byte("-----END PGP SIGNATURE-----")):
+		p.armor = pastSignature
+	case p.armor != inText && p.armor != inMessage:
 	case string(line) == "-----BEGIN PGP SIGNED MESSAGE-----":
 		p.armor = inHeader
 	case string(line) == "-----BEGIN PGP SIGNATURE-----":
@@ -208,6 +228,9 @@ func (p *controlParser) listLine(line []byte) {
 		p.flaw("%.200q is not a hash, a size and a name", string(line))
 		return
 	}
+	if p.countMemory() != nil {
+		return
+	}
 	size := p.size(sizeText)
 	at, known := p.places[string(name)]
 	if !known || p.listed[at].Size != size {
@@ -249,15 +272,19 @@ func (p *controlParser) emit() {
 	for i := range p.listed {
 		file := &p.listed[i]
 		p.Recognized, p.read = true, 0
-		if name := string(file.Name); p.format == Release && (name == "Release" || name == "InRelease") {
-			continue // apt-ftparchive lists the start of its own output
+		if name := string(file.Name); p.format == Release && (name == "Release" || name == "InRelease" || name == "Release.gpg") {
+			continue // apt-ftparchive lists the start of its own output, and scripts the last run's signatures
 		}
+		if p.memory.meter.err != nil {
+			break
+		}
+		inFolder := *file
 		if p.directory != "" {
-			file.Name = []byte(path.Join(p.directory, string(file.Name)))
+			inFolder.Name = []byte(path.Join(p.directory, string(file.Name)))
 		}
-		p.visit(file)
+		p.visit(&inFolder)
 	}
 	p.binary.reset()
 	p.listed, p.directory = p.listed[:0], ""
-	clear(p.places)
+	p.places = nil
 }

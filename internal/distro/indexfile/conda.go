@@ -10,8 +10,8 @@ import (
 )
 
 // parseConda reads a channel's repodata.json. Its base URL may follow the packages, which have then been visited already.
-func parseConda(plain io.Reader, visit func(*File)) (info Info, _ error) {
-	in := &jsonReader{Reader: bufio.NewReaderSize(plain, bufferSize)}
+func parseConda(plain *Plain, visit func(*File)) (info Info, _ error) {
+	in := &jsonReader{Reader: bufferFor(plain, bufferSize), memory: scratch{meter: plain.meter}}
 	var file File
 	readField := func(name []byte) {
 		switch string(name) {
@@ -34,12 +34,15 @@ func parseConda(plain io.Reader, visit func(*File)) (info Info, _ error) {
 		}
 	}
 	readInfo := func(name []byte) {
-		if string(name) == "base_url" {
-			info.Elsewhere = len(in.scalar()) > 0
-		} else {
+		if string(name) != "base_url" {
 			in.skip(0)
+		} else if url := in.scalar(); isURL(url) || bytes.HasPrefix(url, []byte("/")) {
+			info.Elsewhere = true
+		} else {
+			info.Folder = string(url)
 		}
 	}
+	isOdd := false
 	in.object(func(name []byte) {
 		switch isObject := in.peek() == '{'; {
 		case isObject && string(name) == "info":
@@ -48,9 +51,11 @@ func parseConda(plain io.Reader, visit func(*File)) (info Info, _ error) {
 			info.Recognized = true
 			in.object(readPackage)
 		default:
+			isOdd = isOdd || (string(name) != "repodata_version" && string(name) != "removed")
 			in.skip(0)
 		}
 	})
+	info.Blank = !info.Recognized && !isOdd && in.err == nil
 	if in.err != nil {
 		return info, cutOff(in.err)
 	}
@@ -65,8 +70,9 @@ func parseConda(plain io.Reader, visit func(*File)) (info Info, _ error) {
 // A jsonReader walks through JSON several times as fast as package encoding/json. After an error it reads nothing.
 type jsonReader struct {
 	*bufio.Reader
-	err  error
-	text []byte // the last scalar
+	err    error
+	text   []byte // the last scalar
+	memory scratch
 }
 
 const maxNesting = 100
@@ -155,16 +161,20 @@ func (r *jsonReader) scalar() []byte {
 func (r *jsonReader) string() []byte {
 	r.expect('"')
 	r.text = append(r.text[:0], '"')
-	for r.err == nil {
+	for hasEscape := false; r.err == nil; {
 		part, err := r.ReadSlice('"')
-		r.text = append(r.text, part...)
+		r.text, hasEscape = append(r.text, part...), hasEscape || bytes.IndexByte(part, '\\') >= 0
+		if len(r.text) > bufferSize {
+			r.err = r.memory.need(4 * len(r.text))
+		}
 		switch {
+		case r.err != nil:
 		case len(r.text) > maxRecord:
 			r.err = errTooLong
 		case errors.Is(err, bufio.ErrBufferFull):
 		case err != nil:
 			r.err = err
-		case bytes.IndexByte(r.text, '\\') < 0:
+		case !hasEscape:
 			return r.text[1 : len(r.text)-1]
 		case !endsInEscape(r.text[:len(r.text)-1]):
 			var value string

@@ -11,7 +11,7 @@ import (
 // A Format is a kind of index.
 type Format uint8
 
-// The formats. A Primary has no fixed name: only a Repomd says which file it is.
+// The formats. A Primary and a PrimaryDatabase have no fixed name: only a Repomd says which files they are.
 const (
 	None    Format = iota
 	Release        // or InRelease
@@ -20,11 +20,14 @@ const (
 	Primary
 	Pacman
 	Conda
+	PrimaryDatabase
+	// PacmanFiles is a NAME.files beside its NAME.db. No package is fetched by it, and it is ten times as long, so only its start is read.
+	PacmanFiles
 )
 
 // Tool names the family of indexes that a format belongs to.
 func (f Format) Tool() string {
-	return [...]string{Release: "apt", AptList: "apt", Repomd: "rpm", Primary: "rpm", Pacman: "pacman", Conda: "conda"}[f]
+	return [...]string{Release: "apt", AptList: "apt", Repomd: "rpm", Primary: "rpm", PrimaryDatabase: "rpm", Pacman: "pacman", PacmanFiles: "pacman", Conda: "conda"}[f]
 }
 
 // PartialFile has patterns for the paths that an archive lacks on purpose, although its indexes name them.
@@ -33,11 +36,11 @@ const PartialFile = ".slipwaypartial"
 // ByHashFolder has copies of indexes, which clients ask for only by hash. aptly keeps symlinks of its own there.
 const ByHashFolder = "by-hash"
 
-// Compressions are the extensions of the usual forms, quickest first.
-var Compressions = []string{".zst", ".gz", ".xz", ".bz2"}
+// compressions are the extensions of the forms that are read.
+var compressions = []string{".zst", ".gz", ".xz", ".bz2", ".lz4", ".lzma"}
 
-// unreadCompressions are the others that apt or pacman accept, which check-indexes can't decompress.
-var unreadCompressions = []string{".lz4", ".lzma", ".lz", ".lzo", ".lrz", ".Z"}
+// unreadCompressions are the others that repo-add can make. apt fetches none of them.
+var unreadCompressions = []string{".lz", ".lzo", ".lrz", ".Z"}
 
 // HasUnreadCompression goes by a name's extension.
 func HasUnreadCompression(name string) bool {
@@ -46,10 +49,27 @@ func HasUnreadCompression(name string) bool {
 
 // Stem takes off a compressor's extension.
 func Stem(name string) string {
-	if ext := path.Ext(name); slices.Contains(Compressions, ext) || HasUnreadCompression(name) {
+	if ext := path.Ext(name); slices.Contains(compressions, ext) || HasUnreadCompression(name) {
 		return strings.TrimSuffix(name, ext)
 	}
 	return name
+}
+
+// Forms returns the path of each form that an index may have.
+func Forms(name string) (paths []string) {
+	for _, ext := range slices.Concat([]string{""}, compressions, unreadCompressions) {
+		paths = append(paths, Stem(name)+ext)
+	}
+	return paths
+}
+
+// DatabasesOf returns the paths at which pacman's NAME.files may have its NAME.db, or nil for any other path.
+func DatabasesOf(name string) []string {
+	stem := strings.TrimSuffix(Stem(name), ".tar")
+	if repository, found := strings.CutSuffix(stem, ".files"); found {
+		return []string{repository + ".db", repository + ".db" + name[len(stem):]}
+	}
+	return nil
 }
 
 // FormatOf goes by the path at which clients read a file, and returns None for most.
@@ -101,22 +121,6 @@ func ArchiveRoot(name string) (root string, inDists bool) {
 	return "", false
 }
 
-// Base returns the folder from which the names in an index start. A Primary has its Repomd's.
-// Only a user's sources.list says that for a flat repository, where it may also be any folder above.
-func Base(format Format, index string) (dir string, flat bool) {
-	switch format {
-	case Repomd:
-		return path.Dir(path.Dir(index)), false
-	case AptList:
-		if root, inDists := ArchiveRoot(index); inDists {
-			return root, false
-		}
-		return path.Dir(index), true
-	default:
-		return path.Dir(index), false
-	}
-}
-
 // SignatureOf returns where clients look for an index's detached signature, or "" if it has none.
 func SignatureOf(format Format, index string) string {
 	switch {
@@ -124,7 +128,7 @@ func SignatureOf(format Format, index string) string {
 		return index + ".gpg"
 	case format == Repomd:
 		return index + ".asc"
-	case format == Pacman:
+	case format == Pacman || format == PacmanFiles:
 		return index + PacmanSignature
 	}
 	return ""

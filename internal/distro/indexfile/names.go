@@ -1,23 +1,39 @@
 package indexfile
 
 import (
-	"hash/maphash"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/harborline/slipway/internal/format/manifest"
 )
 
 // A Name is the hash of one step of a path. A file's and a folder's differ, even if they are spelled alike.
 type Name uint64
 
-var seed = maphash.MakeSeed()
+const maxPath = manifest.MaxPath
 
-// FileName returns the Name of a path's last step.
+// FileName returns the Name of a path's last step. It is the same in every process, so a match proves nothing.
 func FileName(path string) Name {
-	return Name(maphash.String(seed, path[strings.LastIndexByte(path, '/')+1:]))
+	return Name(xxhash.Sum64String(path[strings.LastIndexByte(path, '/')+1:]))
 }
 
 // FolderName is FileName for a step that paths go through.
 func FolderName(path string) Name { return ^FileName(path) }
+
+// appendSteps leaves out the folders that another path has too.
+func appendSteps(names []Name, path, other string) []Name {
+	for start := 0; ; {
+		length := strings.IndexByte(path[start:], '/')
+		if length < 0 {
+			return append(names, FileName(path[start:]))
+		}
+		if start += length + 1; !strings.HasPrefix(other, path[:start]) {
+			names = append(names, FolderName(path[start-length-1:start-1]))
+		}
+	}
+}
 
 // Names is a sorted set.
 type Names []Name
@@ -61,6 +77,17 @@ func (s Names) Intersects(other Names) bool {
 		s, other = other, s
 	}
 	return slices.ContainsFunc(s, other.Has)
+}
+
+// Union returns one of the two sets, if the other is empty.
+func (s Names) Union(other Names) Names {
+	switch {
+	case len(other) == 0:
+		return s
+	case len(s) == 0:
+		return other
+	}
+	return NewNames(slices.Concat(s, other))
 }
 
 // Without returns the same set if the other has none of its names.

@@ -3,11 +3,14 @@ package indexfile
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
 
+	"github.com/klauspost/compress/gzip"
 	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborline/slipway/internal/base/decompress"
@@ -19,70 +22,154 @@ const maxPlain = 8 << 30
 
 var (
 	// ErrCompression is that of a form which clients may be able to read, but Slipway can't.
-	ErrCompression = errors.New("only gzip, bzip2, zstd, lz4, lzma, zchunk and xz with its usual filter can be decompressed")
+	ErrCompression = errors.New("only gzip, bzip2, zstd, xz, lz4, lzma and zchunk can be decompressed")
 	errTooLarge    = errors.New("it has over 8 GiB")
 )
 
 const lzmaMagic = "\x5d\x00\x00"
 
-// otherMagics begin what package decompress doesn't read. The last four are those of lzip, lzop, lrzip and compress, which nothing here reads.
-var otherMagics = []string{lz4Magic, lzmaMagic, zchunkMagic, "LZIP", "\x89LZO", "LRZI", "\x1f\x9d"}
+// unreadMagics are those of lzip, lzop, lrzip, compress and lz4's legacy frame.
+var unreadMagics = []string{"LZIP", "\x89LZO", "LRZI", "\x1f\x9d", "\x02\x21\x4c\x18"}
 
-// IsCompressed goes by a file's first bytes.
-func IsCompressed(start []byte) bool {
-	_, known := decompress.CodecOf(start)
-	return known || slices.ContainsFunc(otherMagics, func(magic string) bool { return bytes.HasPrefix(start, []byte(magic)) })
+// What the decoders take whose memory is fixed.
+const (
+	bzip2Memory  = 5 << 20
+	lz4Memory    = 4 * lz4MaxBlock
+	zchunkMemory = 3*maxZchunkWindow + zstdBuffers
+)
+
+// Compression returns the usual extension of a file that starts so, ".?" for one that can't be read, or "" for plain text.
+func Compression(start []byte) string {
+	has := func(magic string) bool { return bytes.HasPrefix(start, []byte(magic)) }
+	codec, known := decompress.CodecOf(start)
+	switch {
+	case known:
+		return codec.Extension
+	case has(lz4Magic):
+		return ".lz4"
+	case has(lzmaMagic):
+		return ".lzma"
+	case has(zchunkMagic):
+		return ".zck"
+	case slices.ContainsFunc(unreadMagics, has):
+		return ".?"
+	}
+	return ""
 }
 
 // A Plain is a file's decompressed bytes. The origin reads what any publisher sends, so their number and the decoder's memory are bounded.
 type Plain struct {
 	// Err is the first failure to give them, which a parser's own errors are not.
-	Err   error
+	Err error
+	// Compression is as the function of that name returns it.
+	Compression string
+
+	meter *Meter
 	from  io.Reader
-	left  int64
+	// ends are the decoder's errors that follow the whole text.
+	ends  []error
 	ended bool
 }
 
 // Open decompresses content, whether or not it is compressed.
-func Open(content io.Reader) *Plain {
-	p := &Plain{left: maxPlain}
+func Open(content io.Reader, meter *Meter) (p *Plain) {
 	raw := bufio.NewReader(content)
 	start, _ := raw.Peek(len(decompress.XzMagic)) // the first read meets any error again
-	switch codec, known := decompress.CodecOf(start); {
-	case string(start) == decompress.XzMagic:
-		p.from = xz.NewReader(raw)
-	case known:
-		p.from, p.Err = codec.Open(raw)
-	case strings.HasPrefix(string(start), lz4Magic):
-		p.from = &lz4Reader{in: raw}
-	case strings.HasPrefix(string(start), lzmaMagic):
-		p.from, p.Err = lzma.ReaderConfig{DictCap: xz.MaxDictionary}.NewReader(raw)
-	case strings.HasPrefix(string(start), zchunkMagic):
-		p.from, p.Err = openZchunk(raw)
-	case IsCompressed(start):
-		p.Err = ErrCompression
-	default:
-		p.from = raw
-	}
+	p = &Plain{Compression: Compression(start), meter: meter, ends: []error{io.EOF}}
+	defer asDamage(&p.Err)
+	p.from, p.Err = p.decoder(raw, string(start))
 	return p
 }
 
+func (p *Plain) decoder(raw *bufio.Reader, start string) (io.Reader, error) {
+	codec, _ := decompress.CodecOf([]byte(start))
+	memory := &scratch{meter: p.meter}
+	switch p.Compression {
+	case "":
+		return raw, nil
+	case ".gz":
+		member, err := gzip.NewReader(raw)
+		return &gzipMembers{raw, member}, err
+	case ".xz":
+		return xz.NewReader(raw, memory.need), nil
+	case ".zst":
+		return codec.Open(&zstdFrames{in: raw, window: *memory})
+	case ".bz2":
+		p.ends = append(p.ends, codec.NoStream)
+		_ = memory.need(bzip2Memory) // each read looks at the meter first
+		return codec.Open(raw)
+	case ".lz4":
+		return &lz4Reader{in: raw}, memory.need(lz4Memory)
+	case ".lzma":
+		dictionary := binary.LittleEndian.Uint32([]byte(start + strings.Repeat("\x00", 2))[1:])
+		if err := memory.need(int(min(dictionary, xz.MaxDictionary))); err != nil {
+			return nil, err
+		}
+		return lzma.ReaderConfig{DictCap: xz.MaxDictionary}.NewReader(raw)
+	case ".zck":
+		if err := memory.need(zchunkMemory); err != nil {
+			return nil, err
+		}
+		return openZchunk(raw)
+	}
+	return nil, ErrCompression
+}
+
+// asDamage, when deferred, turns a decoder's panic into an error.
+func asDamage(err *error) {
+	if cause := recover(); cause != nil {
+		*err = fmt.Errorf("it is damaged: %v", cause)
+	}
+}
+
 func (p *Plain) Read(buffer []byte) (int, error) {
+	if p.Err == nil {
+		p.Err = p.meter.Err()
+	}
 	if p.Err != nil {
 		return 0, p.Err
 	}
 	if p.ended { // a decoder that is asked again may look for more
 		return 0, io.EOF
 	}
-	n, err := p.from.Read(buffer)
-	if p.left -= int64(n); p.left < 0 {
+	n, err := p.decode(buffer)
+	if p.meter.text += int64(n); p.meter.text > maxPlain {
 		err = errTooLarge
 	}
-	if errors.Is(err, xz.ErrFilter) {
-		err = ErrCompression
+	if p.ended = slices.Contains(p.ends, err); p.ended {
+		return n, io.EOF
 	}
-	if p.ended = err == io.EOF; !p.ended {
-		p.Err = err
-	}
+	p.Err = err
 	return n, err
+}
+
+func (p *Plain) decode(buffer []byte) (_ int, err error) {
+	defer asDamage(&err)
+	return p.from.Read(buffer)
+}
+
+// gzipMembers ends where no other member follows, as zlib and libarchive do. Into a pipe, bsdtar adds zeros.
+type gzipMembers struct {
+	raw    *bufio.Reader
+	member *gzip.Reader
+}
+
+func (g *gzipMembers) Read(p []byte) (int, error) {
+	for {
+		g.member.Multistream(false)
+		n, err := g.member.Read(p)
+		if !errors.Is(err, io.EOF) {
+			return n, err
+		}
+		next, err := g.raw.Peek(2)
+		switch {
+		case string(next) == decompress.GzipMagic[:2]:
+			err = cutOff(g.member.Reset(g.raw))
+		case err == nil:
+			err = io.EOF
+		}
+		if n > 0 || err != nil {
+			return n, err
+		}
+	}
 }

@@ -31,18 +31,18 @@ func stockFiles() (files map[string][]byte, text []byte) {
 func TestTheRarerCompressionsAreRead(t *testing.T) {
 	files, text := stockFiles()
 	for name, file := range files {
-		if got, err := io.ReadAll(Open(bytes.NewReader(file))); err != nil || !bytes.Equal(got, text) {
+		if got, err := io.ReadAll(open(bytes.NewReader(file))); err != nil || !bytes.Equal(got, text) {
 			t.Errorf("%s gave %d bytes of %d: %v", name, len(got), len(text), err)
 		}
 		for size := len(zchunkMagic); size < len(file); size += 7 {
-			got, err := io.ReadAll(Open(bytes.NewReader(file[:size])))
+			got, err := io.ReadAll(open(bytes.NewReader(file[:size])))
 			if errors.Is(err, ErrCompression) || (err == nil && len(got) > 0) { // a zchunk file may end between two chunks
 				t.Errorf("%s, cut to %d bytes, gave %d: %v", name, size, len(got), err)
 			}
 		}
 	}
 	twice := slices.Concat(files["list.lz4"], files["linked-blocks.lz4"])
-	if got, err := io.ReadAll(Open(bytes.NewReader(twice))); err != nil || !bytes.Equal(got, slices.Concat(text, text)) {
+	if got, err := io.ReadAll(open(bytes.NewReader(twice))); err != nil || !bytes.Equal(got, slices.Concat(text, text)) {
 		t.Errorf("two frames of lz4 gave %d bytes: %v", len(got), err)
 	}
 }
@@ -53,8 +53,8 @@ func TestAnXZListIsUnpackedOnlyWhereItsBlocksDiffer(t *testing.T) {
 		w := testrepo.Must(xz.WriterConfig{BlockSize: 5001, DictCap: 1 << 12}.NewWriter(&file))
 		testrepo.Must(w.Write(text))
 		testrepo.Must(w, w.Close())
-		list := testrepo.Must(ReadBlocks(&file, earlier))
-		if whole := testrepo.Must(ReadList(AptList, bytes.NewReader(text), nil)); list.Digest() != whole.Digest() {
+		list := testrepo.Must(ReadBlocks(&file, earlier, unlimited()))
+		if whole := testrepo.Must(ReadList(AptList, open(bytes.NewReader(text)), nil)); list.Digest() != whole.Digest() {
 			t.Fatal("the blocks name other files than the whole does")
 		}
 		return list
@@ -62,8 +62,8 @@ func TestAnXZListIsUnpackedOnlyWhereItsBlocksDiffer(t *testing.T) {
 	text := testindex.Text(1, 300)
 	first := inBlocks(text, nil)
 	second := inBlocks(bytes.Replace(text, []byte("/lib99.deb"), []byte("/new99.deb"), 1), first)
-	fresh := slices.DeleteFunc(slices.Clone(second.parts), func(p *part) bool { return slices.Contains(first.parts, p) })
-	if added := sorted(second.Without(first)); len(added) != 1 || len(fresh) != 2 || second.Digest() == first.Digest() {
+	fresh := slices.DeleteFunc(slices.Clone(second.parts), func(p *part) bool { return p.chunk.tail == nil || slices.Contains(first.parts, p) })
+	if added := sorted(second.Without(first.Except(nil))); len(added) != 1 || len(fresh) != 1 || second.Digest() == first.Digest() {
 		t.Errorf("got %v, and %d of %d parts are new", added, len(fresh), len(second.parts))
 	}
 }
@@ -75,6 +75,6 @@ func FuzzOpen(f *testing.F) {
 		f.Add(file)
 	}
 	f.Fuzz(func(_ *testing.T, file []byte) {
-		_, _ = io.CopyN(io.Discard, Open(bytes.NewReader(file)), 1<<20)
+		_, _ = io.CopyN(io.Discard, open(bytes.NewReader(file)), 1<<20)
 	})
 }

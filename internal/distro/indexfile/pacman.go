@@ -12,8 +12,15 @@ import (
 // maxLeadingMembers is how far into a tar its first package must be.
 const maxLeadingMembers = 16
 
+// A tar of nothing is zeros, in whole blocks up to one record.
+const (
+	tarBlock  = 512
+	tarRecord = 20 * tarBlock
+)
+
 // parsePacman reads a database: a tar with a file "desc" for each package.
-func parsePacman(plain io.Reader, visit func(*File)) (info Info, _ error) {
+func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ error) {
+	memory := scratch{meter: plain.meter}
 	var file File
 	var desc bytes.Buffer
 	counted := &io.LimitedReader{R: plain, N: maxPlain}
@@ -24,7 +31,12 @@ func parsePacman(plain io.Reader, visit func(*File)) (info Info, _ error) {
 			return info, errors.New("it is empty")
 		}
 		if errors.Is(err, io.EOF) {
-			_, err := io.Copy(io.Discard, plain) // to reach the compressor's checksum
+			_, err := io.Copy(io.Discard, counted) // to reach the compressor's checksum
+			size := maxPlain - counted.N
+			info.Blank = count == 0 && size%tarBlock == 0 && size <= tarRecord
+			if errors.Is(err, errPadded) {
+				plain.Err, err = nil, nil
+			}
 			return info, err
 		}
 		if err != nil {
@@ -36,6 +48,9 @@ func parsePacman(plain io.Reader, visit func(*File)) (info Info, _ error) {
 		if path.Base(header.Name) != "desc" {
 			continue
 		}
+		if err := memory.need(2 * int(header.Size)); err != nil {
+			return info, err
+		}
 		desc.Reset()
 		if _, err := desc.ReadFrom(members); err != nil {
 			return info, err
@@ -43,7 +58,9 @@ func parsePacman(plain io.Reader, visit func(*File)) (info Info, _ error) {
 		if readDesc(desc.Bytes(), &file, &info); len(file.Name) == 0 {
 			return info, fmt.Errorf("%.200q names no file", header.Name)
 		}
-		info.Recognized = true
+		if info.Recognized = true; format == PacmanFiles {
+			return info, nil
+		}
 		visit(&file)
 	}
 	return info, errors.New("it has no packages")

@@ -1,8 +1,15 @@
 package indexfile
 
 import (
+	"bufio"
+	"bytes"
+	"crypto/md5"
+	"crypto/sha1"
+	"crypto/sha256"
+	"crypto/sha512"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"strconv"
 )
@@ -25,23 +32,40 @@ func (a Algorithm) String() string {
 	return [...]string{"md5", "sha1", "sha224", "sha256", "sha384", "sha512"}[a]
 }
 
+// New returns the hash function.
+func (a Algorithm) New() hash.Hash {
+	return [...]func() hash.Hash{md5.New, sha1.New, sha256.New224, sha256.New, sha512.New384, sha512.New}[a]()
+}
+
+func (a Algorithm) hexLength() int { return [...]int{32, 40, 56, 64, 96, 128}[a] }
+
+// A Role says which form of its list of packages a Repomd names.
+type Role uint8
+
+// dnf prefers zchunk, and yum the database.
+const (
+	NoRole Role = iota
+	AsXML
+	AsZchunk
+	AsDatabase
+)
+
 // UnknownSize is that of a file whose index gives none.
 const UnknownSize = -1
 
 // A File is what an index says of one file. A parser only lends it, and uses its memory again.
 type File struct {
-	Name []byte // relative to the index's [Base]
+	Name []byte // relative to the index's base; see [Reading]
 	Size int64
 	// Sums has, in hex, each hash that the package manager would check.
 	Sums [algorithms][]byte
-	// Primary marks a Repomd's list of packages, and Zchunk the form of it that dnf prefers.
-	Primary, Zchunk bool
+	Role Role
 	// Signed says that pacman will ask for the package's detached signature.
 	Signed bool
 }
 
 func (f *File) reset() {
-	f.Name, f.Size, f.Primary, f.Zchunk, f.Signed = f.Name[:0], UnknownSize, false, false, false
+	f.Name, f.Size, f.Role, f.Signed = f.Name[:0], UnknownSize, NoRole, false
 	for i := range f.Sums {
 		f.Sums[i] = f.Sums[i][:0]
 	}
@@ -58,12 +82,14 @@ func (f *File) keepStrongest() {
 
 // Info is what an index says of itself.
 type Info struct {
-	// Recognized is false for a file that only has an index's name, and for an apt index that names nothing.
+	// Recognized is false for a file that only has an index's name, and for some that are Blank.
 	Recognized bool
-	// Blank says that an apt index has no text at all.
+	// Blank says that it is what its tool writes for no packages, which any other file may look like too.
 	Blank bool
 	// Elsewhere says that its files are on another server.
 	Elsewhere bool
+	// Folder, unless empty, is the way from a conda index to its packages.
+	Folder string
 	// Date and ValidUntil are a Release's fields.
 	Date, ValidUntil string
 	// Flaw is the first mistake for which its package manager would refuse it, but that the parser could read past.
@@ -94,23 +120,27 @@ const (
 	maxRecord = 16 << 20
 	// bufferSize is far more than any name, tag or hash takes.
 	bufferSize = 64 << 10
+	smallText  = 16 << 10
 )
 
 var (
 	errTooLong = errors.New("it has a record of over 16 MiB")
-	errCutOff  = errors.New("it is cut off")
+	// ErrCutOff is an end that comes too soon.
+	ErrCutOff = errors.New("it is cut off")
 )
 
-// Parse visits each file that an index's plain bytes name. Its memory doesn't grow with the index.
+// Parse visits each file that an index's plain bytes name. Its memory doesn't grow with the index, unless that is a database.
 // The Info holds even after an error, for what was read until then.
-func Parse(format Format, plain io.Reader, visit func(*File)) (Info, error) {
+func Parse(format Format, plain *Plain, visit func(*File)) (Info, error) {
 	switch format {
 	case Release, AptList:
 		return parseControl(format, plain, visit)
 	case Repomd, Primary:
 		return parseRPM(format, plain, visit)
-	case Pacman:
-		return parsePacman(plain, visit)
+	case PrimaryDatabase:
+		return parseDatabase(plain, visit)
+	case Pacman, PacmanFiles:
+		return parsePacman(format, plain, visit)
 	case Conda:
 		return parseConda(plain, visit)
 	default:
@@ -118,10 +148,19 @@ func Parse(format Format, plain io.Reader, visit func(*File)) (Info, error) {
 	}
 }
 
+// bufferFor spares a small file most of a large buffer's cost.
+func bufferFor(plain *Plain, size int) *bufio.Reader {
+	var start bytes.Buffer
+	if n, _ := io.CopyN(&start, plain, smallText); n < smallText { // the next read meets any error again
+		size = int(n) + 1
+	}
+	return bufio.NewReaderSize(io.MultiReader(&start, plain), max(size, 2*segmentStart))
+}
+
 // cutOff names an end that comes too soon.
 func cutOff(err error) error {
 	if err == io.EOF { //nolint:errorlint // a reader's own end is never wrapped
-		return errCutOff
+		return ErrCutOff
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package indexfile
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -17,6 +18,10 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testindex"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
+
+func unlimited() *Meter { return NewMeter(context.Background(), nil) }
+
+func open(file io.Reader) *Plain { return Open(file, unlimited()) }
 
 func tarOf(name, content string) string {
 	var file strings.Builder
@@ -34,7 +39,7 @@ var samples = []struct {
 }{
 	{AptList, "Package: a\r\nDescription: x\r\n Filename: no\r\nfilename:  p/a.deb \r\nSize: 1\r\nMD5sum: 0\r\nSHA256: 1\r\n\r\n# c\nPackage: b\nFilename: b", "p/a.deb 1 md5:0 sha256:1; b -1"},
 	{AptList, "Package: a\nFiles:\n 0 1 a.dsc\n 1 2 a.tar\nPackage-List:\n a deb x\nChecksums-Sha512:\n 2 1 a.dsc\nDirectory: p\n", "p/a.dsc 1 md5:0 sha512:2; p/a.tar 2 md5:1"},
-	{Release, "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA256\n\nSHA256:\n 0   1 a b\n 1 2 Release\n-----BEGIN PGP SIGNATURE-----\n\nxyz\n", "a b 1 sha256:0"},
+	{Release, "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA256\n\nSHA256:\n 0   1 a b\n 1 2 Release\n-----BEGIN PGP SIGNATURE-----\n\nxyz\n-----END PGP SIGNATURE-----\n", "a b 1 sha256:0"},
 	{Repomd, "\ufeff<?xml version='1.0'?>\n<repomd><data type='primary'><checksum type='SHA'> 0 </checksum><open-checksum type='sha'>1</open-checksum>" +
 		"<location\nhref = 'a&amp;b'/><size>7</size></data></repomd>", "a&b 7 sha1:0"},
 	{Primary, `<m><!-- <package><location href="no"/></package> --><package><d><![CDATA[</m>]]>` + strings.Repeat("x", 2*bufferSize) + `</d><packager/>` +
@@ -45,7 +50,7 @@ var samples = []struct {
 
 func describe(format Format, text io.Reader) (string, Info, error) {
 	var files []string
-	info, err := Parse(format, text, func(f *File) {
+	info, err := Parse(format, open(text), func(f *File) {
 		line := fmt.Sprintf("%s %d", f.Name, f.Size)
 		for algorithm, sum := range f.Sums {
 			if len(sum) > 0 {
@@ -78,10 +83,10 @@ func TestAnIndexThatIsCutOffIsUnreadable(t *testing.T) {
 			cut = append(cut, s.text)
 		}
 		for _, whole := range cut {
-			if got, _, err := describe(s.format, Open(strings.NewReader(whole))); got != s.want || err != nil {
+			if got, _, err := describe(s.format, strings.NewReader(whole)); got != s.want || err != nil {
 				t.Errorf("%.10q gave %q, %v", whole, got, err)
 			}
-			if _, _, err := describe(s.format, Open(strings.NewReader(whole[:len(whole)-1]))); err == nil {
+			if _, _, err := describe(s.format, strings.NewReader(whole[:len(whole)-1])); err == nil {
 				t.Errorf("%.10q passes without its last byte, for %q", whole, s.want)
 			}
 		}
@@ -105,8 +110,8 @@ func TestAListIsReadOnlyWhereItsChunksDiffer(t *testing.T) {
 				}
 			}
 			reads = 0
-			list := testrepo.Must(ReadChunks(ids, func(id object.ID) ([]byte, error) { reads++; return stored[id], nil }, earlier))
-			if whole := testrepo.Must(ReadList(AptList, bytes.NewReader(text), nil)); !slices.Equal(sorted(list.Records()), sorted(whole.Records())) {
+			list := testrepo.Must(ReadChunks(ids, func(id object.ID) ([]byte, error) { reads++; return stored[id], nil }, earlier, unlimited()))
+			if whole := testrepo.Must(ReadList(AptList, open(bytes.NewReader(text)), nil)); !slices.Equal(sorted(list.Records()), sorted(whole.Records())) {
 				t.Fatal("the chunks name other files than the whole does")
 			}
 			return list
@@ -114,8 +119,8 @@ func TestAListIsReadOnlyWhereItsChunksDiffer(t *testing.T) {
 		text := testindex.Text(1, 40)
 		first := readInChunks(text, nil)
 		second := readInChunks(bytes.Replace(text, fmt.Appendf(nil, "/lib%d.deb", edited), fmt.Appendf(nil, "/new%d.deb", edited), 1), first)
-		added := sorted(second.Without(first))
-		if len(added) != 1 || !second.Names().HasStepOf(fmt.Sprintf("new%d.deb", edited)) || (size > 300 && reads > 3) {
+		added := sorted(second.Without(first.Except(nil)))
+		if len(added) != 1 || !testrepo.Must(second.Names(unlimited())).HasStepOf(fmt.Sprintf("new%d.deb", edited)) || (size > 300 && reads > 3) {
 			t.Fatalf("got %v, with %d reads", added, reads)
 		}
 	})
@@ -129,11 +134,11 @@ func TestAStreamedListSharesWhatItsLastVersionHad(t *testing.T) {
 		stanzas[at] = [][]byte{nil, fmt.Appendf(nil, "Filename: %d\n\n\n", at), fmt.Appendf(nil, "Filename: %d\r\n\r\n", at)}[version%3]
 		text := bytes.Join(stanzas, nil)
 		text = text[:len(text)-version%3]
-		list := testrepo.Must(ReadList(AptList, iotest.HalfReader(bytes.NewReader(text)), earlier))
+		list := testrepo.Must(ReadList(AptList, open(iotest.HalfReader(bytes.NewReader(text))), earlier))
 		var want []string
-		testrepo.Must(Parse(AptList, bytes.NewReader(text), func(f *File) { want = append(want, string(f.Name)) }))
+		testrepo.Must(Parse(AptList, open(bytes.NewReader(text)), func(f *File) { want = append(want, string(f.Name)) }))
 		var got []string
-		names := list.Names()
+		names := testrepo.Must(list.Names(unlimited()))
 		for r := range list.Records() {
 			if got = append(got, r.Name); !names.Has(FileName(r.Name)) {
 				t.Fatalf("version %d lacks the name of %q", version, r.Name)
@@ -157,4 +162,38 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("got %q at once, and %q in pieces", whole, inPieces)
 		}
 	})
+}
+
+func TestWhatClientsPassOverIsPassedOver(t *testing.T) {
+	database, padding := []byte(tarOf("a-1/desc", "%FILENAME%\na\n")), strings.Repeat("\x00", 700)
+	for name, c := range map[string]struct {
+		format     Format
+		text, want string
+	}{
+		"zeros after gzip":     {Pacman, string(testindex.Gzip(database)) + padding, "a -1"},
+		"one zero after gzip":  {AptList, string(testindex.Gzip([]byte("Filename"), []byte(": a\n"))) + "\x00", "a -1"},
+		"zeros after zstd":     {Pacman, string(testindex.Zstd(database)) + padding, "a -1"},
+		"its own signature":    {Release, "SHA256:\n 0 1 Release.gpg\n 0 1 a\n", "a 1 sha256:0"},
+		"a package with a URL": {Primary, `<m><package><location href="http://example.org/a"/></package></m>`, ""},
+	} {
+		if got, _, err := describe(c.format, strings.NewReader(c.text)); got != c.want || err != nil {
+			t.Errorf("%s gave %q, %v", name, got, err)
+		}
+	}
+}
+
+func TestOnlyWhatAToolWritesForNothingIsBlank(t *testing.T) {
+	zeros := func(count int) string { return strings.Repeat("\x00", count) }
+	for format, texts := range map[Format]map[string]bool{
+		AptList: {"": true, "\n# none\n": true, zeros(9): false, "<html>": false, "Package: a\n": false},
+		Release: {"": false, "Suite: s\n": false},
+		Pacman:  {zeros(1024): true, zeros(10240): true, "": false, zeros(1500): false, zeros(1 << 20): false},
+		Conda:   {"{}": true, `{"info": {}}`: true, "": false, `{"error": 1}`: false},
+	} {
+		for text, want := range texts {
+			if list, err := ReadList(format, open(strings.NewReader(text)), nil); (list.Blank && err == nil) != want || list.Recognized {
+				t.Errorf("%s: %.20q gave %+v, %v", format.Tool(), text, list.Info, err)
+			}
+		}
+	}
 }

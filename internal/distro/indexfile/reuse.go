@@ -3,6 +3,7 @@ package indexfile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"hash/maphash"
 	"io"
@@ -14,11 +15,8 @@ import (
 
 // A publish edits a few stanzas of a long list. These readers take the rest from the list that it replaces.
 
-const (
-	partBytes = 160
-	// maxLeadingChunks is how far into a list its first package must be.
-	maxLeadingChunks = 1024
-)
+// maxLeadingChunks is how far into a list its first package must be.
+const maxLeadingChunks = 1024
 
 var stanzaEnd = []byte("\n\n")
 
@@ -29,58 +27,74 @@ type chunk struct {
 }
 
 // ReadChunks is ReadList for an uncompressed Packages or Sources. It reads only the chunks that an earlier list, which may be nil, lacks.
-func ReadChunks(chunks iter.Seq2[object.ID, error], read func(object.ID) ([]byte, error), earlier *List) (*List, error) {
+func ReadChunks(chunks iter.Seq2[object.ID, error], read func(object.ID) ([]byte, error), earlier *List, meter *Meter) (*List, error) {
 	known := map[object.ID]*part{}
 	if earlier != nil {
 		for _, p := range earlier.parts {
 			known[p.chunk.id] = p
 		}
 	}
-	seams := &part{} // the stanzas that chunks' ends cut through
-	acrossChunks := newControlParser(AptList, seams.add)
-	list, count := &List{parts: []*part{seams}}, 0
-	for id, err := range chunks {
+	list, count := &List{}, 0
+	inside, seam := &builder{meter: meter}, &builder{meter: meter}
+	inChunk := newControlParser(AptList, meter, inside.add)
+	acrossChunks := newControlParser(AptList, meter, seam.add) // for the stanzas that chunks' ends cut through
+	add := func(id object.ID) (err error) {
 		p := known[id]
-		if err == nil && p == nil {
-			p, err = readChunk(id, read)
+		if p != nil {
+			err = meter.Take(p.bytes)
+		} else {
+			p, err = readChunk(id, read, inChunk, inside)
 		}
 		if err == nil {
 			_, err = acrossChunks.Write(p.chunk.head)
 		}
-		if err == nil && list.bytes+seams.bytes > maxListBytes {
-			err = errTooMany
+		if err == nil && p.chunk.tail != nil {
+			list.add(seam.end())
+			list.add(p)
+			acrossChunks.read = 0
+			_, err = acrossChunks.Write(p.chunk.tail)
 		}
-		if count++; err == nil && count > maxLeadingChunks && !list.Recognized {
-			err = errTooLong
+		list.Recognized = list.Recognized || acrossChunks.Recognized
+		if count++; count > maxLeadingChunks && !list.Recognized {
+			return errTooLong
+		}
+		return cmp.Or(err, meter.Err())
+	}
+	for id, err := range chunks {
+		if err == nil {
+			err = add(id)
 		}
 		if err != nil {
-			return &List{Info: Info{Recognized: list.Recognized}}, err
+			return &List{Info: Info{Recognized: list.Recognized || inChunk.Recognized}}, err
 		}
-		if p.chunk.tail != nil {
-			acrossChunks.read = 0
-			_, _ = acrossChunks.Write(p.chunk.tail) // which is no longer than a chunk
-			list.parts = append(list.parts, p)
-			list.bytes += p.bytes
-		}
-		list.Recognized = list.Recognized || acrossChunks.Recognized || len(p.records) > 0
 	}
-	acrossChunks.end()
-	list.Recognized = list.Recognized || acrossChunks.Recognized
-	list.bytes += seams.bytes
+	err := acrossChunks.end()
+	list.add(seam.end())
+	list.Blank = !list.Recognized && acrossChunks.Blank && inChunk.Blank
+	if err != nil {
+		return &List{Info: list.Info}, err
+	}
 	return list, nil
 }
 
-// ReadBlocks is ReadChunks for a list in xz that has been cut into small blocks. It fails for any other, which ReadList must then read.
-func ReadBlocks(file io.Reader, earlier *List) (*List, error) {
+// ErrNoBlocks says that ReadList must read a file.
+var ErrNoBlocks = errors.New("it has no small blocks of xz")
+
+// blockMemory is what unpacking one block may take.
+const blockMemory = 24 * xz.MaxBlock
+
+// ReadBlocks is ReadChunks for a list in xz that has been cut into small blocks. It fails with [ErrNoBlocks] for any other.
+func ReadBlocks(file io.Reader, earlier *List, meter *Meter) (list *List, err error) {
 	var last *xz.Block
+	memory := scratch{meter: meter}
 	ids := func(yield func(object.ID, error) bool) {
-		var size int64
 		for block, err := range xz.Blocks(file) {
 			if err != nil {
-				yield(object.ID{}, err)
+				yield(object.ID{}, ErrNoBlocks)
 				return
 			}
-			if last, size = block, size+int64(block.Size); size > maxPlain {
+			err = memory.need(blockMemory)
+			if last, meter.text = block, meter.text+int64(block.Size); meter.text > maxPlain {
 				err = errTooLarge
 			}
 			if !yield(object.Sum(block.Packed), err) {
@@ -88,21 +102,24 @@ func ReadBlocks(file io.Reader, earlier *List) (*List, error) {
 			}
 		}
 	}
-	return ReadChunks(ids, func(object.ID) ([]byte, error) { return last.Text() }, earlier)
+	return ReadChunks(ids, func(object.ID) (_ []byte, err error) {
+		defer asDamage(&err)
+		return last.Text()
+	}, earlier, meter)
 }
 
-// readChunk returns a part with no tail if the chunk has no end of a stanza.
-func readChunk(id object.ID, read func(object.ID) ([]byte, error)) (*part, error) {
+// readChunk returns a part with no tail if the chunk has no end of a stanza. The parser adds to the builder.
+func readChunk(id object.ID, read func(object.ID) ([]byte, error), parser *controlParser, into *builder) (*part, error) {
 	text, err := read(id)
 	first := bytes.Index(text, stanzaEnd)
 	if first < 0 {
 		return &part{chunk: chunk{head: text}}, err
 	}
 	start, end := first+len(stanzaEnd), bytes.LastIndex(text, stanzaEnd)+len(stanzaEnd)
-	p := &part{chunk: chunk{id, bytes.Clone(text[:start]), bytes.Clone(text[end:])}}
-	p.bytes = partBytes + len(p.chunk.head) + len(p.chunk.tail)
-	_, err = newControlParser(AptList, p.add).Write(text[start:end])
-	return p, err
+	into.chunk = chunk{id, bytes.Clone(text[:start]), bytes.Clone(text[end:])}
+	parser.read = 0
+	_, err = parser.Write(text[start:end])
+	return into.end(), err
 }
 
 // A segment is a run of whole stanzas, known by the hashes of its first bytes and of all.
@@ -122,14 +139,14 @@ type segmentReader struct {
 	known  map[uint64]*part // by their start
 	list   List
 	parser *controlParser
-	open   *part // that the parser adds to
+	open   builder // that the parser adds to
 	sum    maphash.Hash
 }
 
-func readSegments(plain io.Reader, earlier *List) (*List, error) {
-	r := &segmentReader{in: bufio.NewReaderSize(plain, 16*segmentBytes), known: map[uint64]*part{}, open: &part{}}
+func readSegments(plain *Plain, earlier *List) (*List, error) {
+	r := &segmentReader{in: bufferFor(plain, 16*segmentBytes), known: map[uint64]*part{}, open: builder{meter: plain.meter}}
 	r.sum.SetSeed(seed)
-	r.parser = newControlParser(AptList, func(file *File) { r.open.add(file) })
+	r.parser = newControlParser(AptList, plain.meter, r.open.add)
 	if earlier != nil {
 		for _, p := range earlier.parts {
 			if p.segment.length > 0 {
@@ -139,17 +156,18 @@ func readSegments(plain io.Reader, earlier *List) (*List, error) {
 	}
 	var err error
 	for err == nil {
-		if err = r.next(); r.list.bytes+r.open.bytes > maxListBytes {
-			err = errTooMany
-		}
+		err = r.next()
 	}
-	if err != io.EOF { //nolint:errorlint // a reader's own end is never wrapped
+	if err == io.EOF { //nolint:errorlint // a reader's own end is never wrapped
+		err = r.parser.end()
+	}
+	if err != nil {
 		return &List{Info: Info{Recognized: r.list.Recognized || r.parser.Recognized}}, err
 	}
-	r.parser.end()
 	r.open.segment = segment{} // whose last stanza may go on in another version
-	r.add(r.open)
+	r.list.add(r.open.end())
 	list := r.list
+	list.Blank = !list.Recognized && r.parser.Blank
 	return &list, nil
 }
 
@@ -163,9 +181,9 @@ func (r *segmentReader) next() error {
 	if p := r.known[start]; p != nil {
 		if text, _ := r.in.Peek(p.segment.length); len(text) == p.segment.length && maphash.Bytes(seed, text) == p.segment.sum {
 			r.endSegment()
-			r.add(p)
+			r.list.add(p)
 			_, err := r.in.Discard(len(text))
-			return err
+			return cmp.Or(err, r.open.meter.Take(p.bytes))
 		}
 	}
 	if r.open.segment.length >= segmentBytes {
@@ -201,14 +219,6 @@ func (r *segmentReader) endSegment() {
 	if r.open.segment.length > 0 {
 		r.open.segment.sum = r.sum.Sum64()
 		r.sum.Reset()
-		r.open.bytes += partBytes
-		r.add(r.open)
-		r.open = &part{}
+		r.list.add(r.open.end())
 	}
-}
-
-func (r *segmentReader) add(p *part) {
-	r.list.parts = append(r.list.parts, p)
-	r.list.bytes += p.bytes
-	r.list.Recognized = r.list.Recognized || len(p.records) > 0
 }

@@ -25,13 +25,16 @@ type rpmParser struct {
 	elsewhere     bool // the file has a base URL of its own
 }
 
-func parseRPM(format Format, plain io.Reader, visit func(*File)) (Info, error) {
-	p := &rpmParser{in: bufio.NewReaderSize(plain, bufferSize), element: "package"}
+func parseRPM(format Format, plain *Plain, visit func(*File)) (Info, error) {
+	p := &rpmParser{in: bufferFor(plain, bufferSize), element: "package"}
 	if format == Repomd {
 		p.element = "data"
 	}
 	closed, err := p.readRoot()
 	p.Recognized = format == Primary || p.root == "repomd"
+	if strings.EqualFold(p.root, "html") {
+		err = errors.New("it is a web page")
+	}
 	for err == nil && !closed && p.Recognized {
 		var piece []byte
 		if piece, err = p.next(); err == nil {
@@ -124,14 +127,13 @@ func (p *rpmParser) take(piece []byte, visit func(*File)) (closed bool) {
 	switch name := tagName(piece); {
 	case string(name) == p.element:
 		p.file.reset()
-		kind := tagOf(piece).attribute("type")
-		p.file.Primary, p.file.Zchunk = string(kind) == "primary", string(kind) == "primary_zck"
+		p.file.Role = rpmRoles[string(tagOf(piece).attribute("type"))]
 		p.inElement, p.elsewhere = true, false
 	case !p.inElement:
 	case string(name) == "location":
 		t := tagOf(piece)
 		p.file.Name = append(p.file.Name[:0], p.decode(t.attribute("href"))...)
-		p.elsewhere = len(t.attribute("xml:base")) > 0
+		p.elsewhere = len(t.attribute("xml:base")) > 0 || isURL(p.file.Name)
 	case string(name) == "checksum":
 		t := tagOf(piece)
 		if algorithm, known := rpmHashes[strings.ToLower(string(t.attribute("type")))]; known {
@@ -144,6 +146,11 @@ func (p *rpmParser) take(piece []byte, visit func(*File)) (closed bool) {
 	}
 	return false
 }
+
+// isURL is as librepo tells, which then adds no base.
+func isURL(name []byte) bool { return bytes.Contains(name, []byte("://")) }
+
+var rpmRoles = map[string]Role{"primary": AsXML, "primary_zck": AsZchunk, "primary_db": AsDatabase}
 
 var rpmHashes = map[string]Algorithm{"md5": MD5, "sha": SHA1, "sha1": SHA1, "sha224": SHA224, "sha256": SHA256, "sha384": SHA384, "sha512": SHA512}
 

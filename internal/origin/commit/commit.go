@@ -33,6 +33,8 @@ type Changes = iter.Seq2[manifest.Change, error]
 type Request struct {
 	control.Request
 	Grant control.Grant
+	// Owner is the key whose share of the node's memory it has.
+	Owner string
 	// Unguarded is the largest deletion that is never a mass delete.
 	Unguarded control.Deletion
 	// BaseTree is the tree of version Base, or nil if there is none.

@@ -15,7 +15,10 @@ var errOlderIndex = errors.New("older index")
 // checkDates refuses to give apt a Release with an earlier Date than it has been given at that path. apt would silently
 // keep the index that it has, and then get 404 for the packages that only that index names. It returns the dates to remember.
 func (t *transaction) checkDates(ctx context.Context, step *indexguard.Step, known checkpoint.PathView) (dates []checkpoint.SuiteDate, _ error) {
-	for suite := range step.ChangedSuites(ctx) {
+	for suite, err := range step.ChangedSuites(ctx) {
+		if err != nil {
+			return nil, err
+		}
 		next, err := t.dateOf(ctx, suite.After.Entry)
 		if err != nil && !t.DryRun { // which gives the dates of the files that have one
 			return nil, &indexguard.UnavailableError{Path: suite.After.Path, Changed: true, Err: err}

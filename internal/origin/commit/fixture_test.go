@@ -29,7 +29,7 @@ type memory struct {
 }
 
 func newMemory(t testing.TB) *memory {
-	return &memory{t: t, indexes: indexguard.New(), objects: map[object.ID]object.Object{}, decoded: map[object.ID]*manifest.Node{}}
+	return &memory{t: t, indexes: indexguard.New(""), objects: map[object.ID]object.Object{}, decoded: map[object.ID]*manifest.Node{}}
 }
 
 func (m *memory) Nodes() manifest.Loader                            { return m }

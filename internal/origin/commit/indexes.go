@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -40,16 +40,18 @@ func indexesHold(t *transaction) rule {
 				t.result.Notes.NoPool.Add(list)
 			}
 			t.result.indexes = step
-			if t.result.SuiteDates, err = t.checkEntryPoints(ctx, step, t.Paths); err != nil {
+			if t.result.SuiteDates, err = t.checkDates(ctx, step, t.Paths); err != nil {
 				return err
 			}
 			if t.AllowMissing {
 				return step.ReadNew(ctx)
 			}
-			if t.isOnlyRehearsed() && t.rehearsal.result.namesHold {
-				return nil
+			if !t.isOnlyRehearsed() || !t.rehearsal.result.namesHold {
+				if err := step.CheckNames(ctx); err != nil {
+					return err
+				}
 			}
-			return step.CheckNames(ctx)
+			return step.CheckReplacements(ctx)
 		}),
 		moved: func(ctx context.Context, m move) error {
 			return t.timed(func(ctx context.Context) error { return t.carryIndexes(ctx, m) })(ctx)
@@ -92,21 +94,27 @@ func indexesAreRead(t *transaction) rule {
 func (t *transaction) carryIndexes(ctx context.Context, m move) (err error) {
 	r := m.result
 	if r.indexes, err = r.indexes.Carry(ctx, m.to.Root, m.after.Root, !t.AllowMissing); err == nil {
-		r.SuiteDates, err = t.checkEntryPoints(ctx, r.indexes, m.paths)
+		r.SuiteDates, err = t.checkDates(ctx, r.indexes, m.paths)
 	}
-	return err
-}
-
-func (t *transaction) checkEntryPoints(ctx context.Context, step *indexguard.Step, known checkpoint.PathView) ([]checkpoint.SuiteDate, error) {
-	dates, err := t.checkDates(ctx, step, known)
 	if err != nil || t.AllowMissing {
-		return dates, err
+		return err
 	}
-	return dates, step.CheckSignatures(ctx)
+	return r.indexes.CheckReplacements(ctx)
 }
 
 func (t *transaction) indexSource() indexguard.Source {
-	return indexguard.Source{Nodes: t.nodes, Files: t.store.Files(), Withdrawn: t.store.Withdrawn, Unsent: t.DryRun}
+	orders := t.Takedowns.Orders
+	takenDown := sync.OnceValue(func() map[indexfile.ShortSum]bool {
+		sums := map[indexfile.ShortSum]bool{}
+		for _, order := range orders {
+			sums[indexfile.Shorten(order.File[:])] = !order.Lifted
+		}
+		return sums
+	})
+	return indexguard.Source{
+		Nodes: t.nodes, Files: t.store.Files(), Withdrawn: t.store.Withdrawn, Unsent: t.DryRun, Key: t.Owner,
+		TakenDown: func(sum indexfile.ShortSum) bool { return takenDown()[sum] },
+	}
 }
 
 // timed keeps a check within a turn, and turns the guard's errors into this package's.
@@ -137,6 +145,8 @@ func (t *transaction) explainIndexError(err error) error {
 	fault, isFault := errors.AsType[indexguard.Fault](err)
 	unavailable, isUnavailable := errors.AsType[*indexguard.UnavailableError](err)
 	switch {
+	case isFault && fault.Final:
+		return refuse(fail.ErrUsage, "nothing was published: %v", fault)
 	case isFault && t.RestoredTree != nil:
 		return refuse(fail.ErrConflict, "nothing was published: %s; %s, or add --allow-missing", fault.Problem, revertAdvice)
 	case isFault:

@@ -3,14 +3,20 @@ package commit
 import (
 	"archive/tar"
 	"bytes"
+	"crypto/md5"
+	"crypto/sha512"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/ProtonMail/go-crypto/openpgp"
+	"github.com/ProtonMail/go-crypto/openpgp/packet"
+
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -45,8 +51,11 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 		{name: "a form left behind", base: pool + list, send: "r/dists/s/Packages.gz= -r/pool/a.deb", want: `names "r/pool/a.deb"`},
 		{name: "another", base: base, meanwhile: "-r/pool/b.deb", send: list, want: "~r/dists/s/Packages"},
 		{name: "sent again", base: base, meanwhile: "-r/pool/a.deb", send: list + " r/pool/a.deb=", flags: "overwrite", want: "~r/dists/s/Packages +r/pool/a.deb"},
-		{name: "missing already", base: "r/pool/ " + list, send: list + ",Version:2", want: "~r/dists/s/Packages"},
-		{name: "missing already from another list", base: "r/pool/ " + list, send: "r/dists/Packages=Filename:pool/a.deb", want: "+r/dists/Packages"},
+		{name: "missing already", base: "r/pool/ " + list, send: list + ",Version:2", want: `names "r/pool/a.deb"`},
+		{name: "missing already, and left alone", base: "r/pool/b.deb= " + list, send: "-r/pool/b.deb", want: "-r/pool/b.deb"},
+		{name: "missing already, and now wrong", base: "r/pool/ " + list, send: "r/pool/a.deb=2", want: `names "r/pool/a.deb"`},
+		{name: "missing already, and copied", base: "pool/ dists/s/source/Sources=Filename:pool/a dists/t/source/", send: "dists/t/source/Sources=Filename:pool/a", want: "+dists/t/source/Sources"},
+		{name: "missing already from another list", base: "r/pool/ " + list, send: "r/dists/Packages=Filename:pool/a.deb", want: `names "r/pool/a.deb"`},
 		{name: "partial on purpose", base: "r/pool/ r/dists/s/ r/.slipwaypartial=/pool/a*", send: list, want: "+r/dists/s/Packages"},
 		{name: "partial elsewhere", base: "r/pool/ r/dists/s/ r/.slipwaypartial=/pool/b*", send: list, want: `names "r/pool/a.deb"`},
 		{name: "partial, but wrong", base: "r/pool/a.deb=2 r/.slipwaypartial=*", send: list, want: `names "r/pool/a.deb"`},
@@ -74,7 +83,7 @@ func TestEveryFormOfAnIndexCounts(t *testing.T) {
 		{name: "the slower is wrong in an update", base: old, send: "Packages.gz" + b + "Packages.xz=Filename:pool/c", want: `"Packages.xz" names "pool/c"`},
 		{name: "the slower is cut off", base: pool, send: "Packages.gz" + a + "Packages.xz=\xfd7zXZ\x00", want: `"Packages.xz" can't be read`},
 		{name: "only the slower names what goes", base: pool + "Packages.gz" + a + "Packages.xz" + b, send: "-pool/b", want: `"Packages.xz" names "pool/b"`},
-		{name: "the slower was wrong already", base: "pool/a= Packages.gz" + a + "Packages.xz" + b, send: "Packages.xz=Version:2,Filename:pool/b", want: "~Packages.xz"},
+		{name: "the slower was wrong already", base: "pool/a= Packages.gz" + a + "Packages.xz" + b, send: "Packages.xz=Version:2,Filename:pool/b", want: `"Packages.xz" names "pool/b"`},
 		{name: "conda", base: "a=", send: fmt.Sprintf("repodata.json"+channel+"repodata.json.zst"+channel, "a", "b"), want: `"repodata.json.zst" names "b"`},
 		{name: "pacman's list of contents is spared", base: "os/a.pkg=", send: database + " os/core.files.tar.xz=\xfd7zXZ\x00", want: "+os/core.db +os/core.files.tar.xz"},
 	})
@@ -191,7 +200,7 @@ func TestAPacmanPackageKeepsItsSignature(t *testing.T) {
 		{name: "deleted meanwhile", base: both, meanwhile: "-os/a.pkg.sig", send: signed, want: broken},
 		{name: "never sent", base: bare + plain, send: signed, want: broken},
 		{name: "never signed", base: bare, send: plain, want: "+os/core.db"},
-		{name: "missing already", base: bare + signed, send: pacmanDatabase(t, "other.db", "%PGPSIG%\nAAAA\n\n%X%\n"), want: "~os/core.db"},
+		{name: "missing already", base: bare + signed, send: pacmanDatabase(t, "other.db", "%PGPSIG%\nAAAA\n\n%X%\n"), want: broken},
 		{name: "signed again", base: both + signed, send: "os/a.pkg.sig=2", want: "~os/a.pkg.sig"},
 		{name: "through a symlink", base: bare + "pool/s= os/a.pkg.sig>../pool/s " + signed, send: "-pool/s", want: broken},
 		{name: "gone with its package", base: both + signed, send: "-os/a.pkg -os/a.pkg.sig -os/core.db", want: "-os/a.pkg -os/a.pkg.sig -os/core.db"},
@@ -274,4 +283,111 @@ func TestNoOtherPublishHasToReadAnIndexThatWentUnchecked(t *testing.T) {
 	delete(m.objects, object.Sum([]byte("Filename:a.deb")))
 	_, err = New(m, m.request(landed.Next(), "-b.deb", "base")).Apply(t.Context(), landed.Next(), 11)
 	m.check(err)
+}
+
+func TestAnIndexThatCouldBeReadStillCanBe(t *testing.T) {
+	const list, release = "pool/a= Packages=Filename:pool/a ", "P= InRelease=MD5Sum:,_00_0_P "
+	const repomd = `repodata/p=<m/> repodata/repomd.xml=<repomd><data_type="primary"><location_href="repodata/p"/></data></repomd> `
+	const channel, unreadable = `a= repodata.json={"packages":{"a":{}}} `, `" can't be read as an index`
+	database := "os/a.pkg= " + pacmanDatabase(t, "readable.db", "")
+	linked := "os/a.pkg= os/core.db>core.db.tar.gz os/core.db.tar.gz=readable.db "
+	runOnBase(t, []row{
+		{name: "a list of nothing", base: list, send: "Packages=", want: "~Packages"},
+		{name: "an error page", base: list, send: "Packages=<html>", want: unreadable},
+		{name: "a list that ends in a stanza", base: list, send: "Packages=Filename:pool/a,,Package:b,", want: unreadable},
+		{name: "a packed list with no bytes", base: "pool/a= Packages.gz=Filename:pool/a", send: "Packages.gz=", want: unreadable},
+		{name: "InRelease", base: release, send: "InRelease=", want: unreadable},
+		{name: "half of one", base: release, send: "InRelease=-----BEGIN_PGP_SIGNED_MESSAGE-----,,MD5Sum:,_00_0_P,", want: unreadable},
+		{name: "by a symlink", base: "1/P= 1/Release=MD5Sum:,_00_0_P 2/Release= s>1", send: "s>2", want: `"s/Release` + unreadable},
+		{name: "repomd.xml", base: repomd, send: "repodata/repomd.xml=", want: unreadable},
+		{name: "with no primary", base: repomd, send: "repodata/repomd.xml=<repomd/>", want: `"repodata/repomd.xml" would name no primary`},
+		{name: "a channel of nothing", base: channel, send: "repodata.json={}", want: "~repodata.json"},
+		{name: "conda", base: channel, send: "repodata.json=", want: unreadable},
+		{name: "pacman", base: database, send: "os/core.db=", want: unreadable},
+		{name: "a database of nothing", base: database, send: "os/core.db=" + strings.Repeat("\x00", 1024), want: "~os/core.db"},
+		{name: "and its old signature", base: database + " os/core.db.sig=1", send: "os/core.db=" + strings.Repeat("\x00", 1024), want: `"os/core.db.sig"`},
+		{name: "behind its symlink", base: linked, send: "os/core.db.tar.gz=\x1f\x8b\x08", want: unreadable},
+		{name: "gone from behind it", base: linked, send: "-os/core.db.tar.gz", want: `"os/core.db" would be a symlink that leads to no index`},
+		{name: "gone with it", base: linked, send: "-os/core.db -os/core.db.tar.gz", want: "-os/core.db -os/core.db.tar.gz"},
+		{name: "the list of contents", base: database + " os/core.files=readable.db", send: "os/core.files=", want: unreadable},
+		{name: "it never was one", base: "Release=notes a.db=1", send: "Release= a.db=", want: "~Release ~a.db"},
+		{name: "a wrong prefix", base: "r/pool/a= r/dists/s/source/Sources=Filename:pool/a", send: "r/dists/s/source/Sources=Filename:r/pool/a", want: `names "r/r/pool/a"`},
+		{name: "a wrong prefix in another form", base: list, send: "-Packages Packages.gz=Filename:r/pool/a", want: `names "r/pool/a"`},
+		{name: "a wrong prefix that leads somewhere", base: "r/a= r/Packages=Filename:a", send: "r/Packages=Filename:r/a", want: `names "r/r/a"`},
+		{name: "no plain list", base: "Packages.gz=1 Release=MD5Sum:,_00_2_Packages,_00_1_Packages.gz", send: "Release=MD5Sum:,_00_1_Packages.gz", want: `"Packages" only in compressed forms`},
+	})
+}
+
+func TestWhatClientsCanUseIsNotRefused(t *testing.T) {
+	const suite = "pool/a= dists/s/source/Sources= dists/s/binary-i386/Packages=Filename:pool/a "
+	const without, with = "dists/s/Release=MD5Sum:,_00_0_source/Sources", ",_00_15_binary-i386/Packages"
+	const contents = "Packages= Contents.gz= Release=MD5Sum:,_00_0_Packages,_00_0_Contents.gz"
+	runOnBase(t, []row{
+		{name: "an architecture ends", base: suite + without + with, send: without + " -pool/a", want: "~dists/s/Release -pool/a"},
+		{name: "but is still listed", base: suite + without + with, send: "-pool/a", want: `names "pool/a"`},
+		{name: "or is listed again", base: suite + without, meanwhile: "-pool/a", send: without + with, want: `names "pool/a"`},
+		{name: "flat, in dists", base: "key=", send: "dists/s/a= dists/s/Packages=Filename:a", want: "+dists +dists/s +dists/s/Packages +dists/s/a"},
+		{name: "and guarded there", base: "dists/s/a= dists/s/Packages=Filename:a", send: "-dists/s/a", want: `names "dists/s/a"`},
+		{name: "declared by its compressed name", base: contents, send: "-Contents.gz .slipwaypartial=*.gz", want: "+.slipwaypartial -Contents.gz"},
+		{name: "a malformed declaration", base: contents, send: "-Contents.gz .slipwaypartial=a_#_b", want: `published: ".slipwaypartial", line 1`},
+	})
+}
+
+func TestAnIndexIsFoundWhereverClientsFindIt(t *testing.T) {
+	const links = "r/dists>../m/all m/all/stable>../12 m/12/main>../free m/free/binary-x>../x "
+	runOnBase(t, []row{
+		{name: "behind four symlinks", base: links + "r/pool/a= r/pool/b= m/x/Packages=Filename:pool/a", send: "-r/pool/a", want: `"r/dists/stable/main/binary-x/Packages" names "r/pool/a"`},
+	})
+}
+
+func TestAPackageIsComparedWithTheHashThatItsIndexGives(t *testing.T) {
+	for field, sum := range map[string]string{"SHA512": fmt.Sprintf("%x", sha512.Sum512([]byte("1"))), "MD5sum": fmt.Sprintf("%x", md5.Sum([]byte("1")))} {
+		list := "Packages=Filename:a,Size:1," + field + ":" + sum
+		runOnBase(t, []row{
+			{name: "the same", base: "a=1", send: list, want: "+Packages"},
+			{name: "built again", base: "a=2", send: list, want: `names "a"`},
+			{name: "built again, with a new index", base: "a=1 " + list, send: "a=2 " + list + ",Version:2", want: `names "a"`},
+			{name: "put right", base: "a=2 " + list, send: "a=1", want: "~a"},
+		})
+	}
+}
+
+func TestASoundIndexCanBePutBackBesideItsOwnSignature(t *testing.T) {
+	const sound = "MD5Sum:\n 00 0 P\n"
+	signer, err := openpgp.NewEntity("archive", "", "", &packet.Config{Algorithm: packet.PubKeyAlgoEdDSA})
+	m := newMemory(t)
+	var signature bytes.Buffer
+	m.check(errors.Join(err, openpgp.ArmoredDetachSign(&signature, signer, strings.NewReader(sound), nil)))
+	entry, err := manifest.BuildFile(&signature, m.Put)
+	m.check(err)
+	builtFiles.Store("sound.gpg", builtFile{entry, m.objects})
+	runOnBase(t, []row{
+		{name: "put back", base: "P= Release= Release.gpg=sound.gpg", send: "Release=MD5Sum:,_00_0_P,", want: "~Release"},
+		{name: "changed", base: "P= Release=MD5Sum:,_00_0_P, Release.gpg=sound.gpg", send: "Release=MD5Sum:,_01_0_P,", want: `"Release.gpg"`},
+	})
+}
+
+func TestAnIndexMayNameAPackageThatWasTakenDown(t *testing.T) {
+	m, bad := newMemory(t), object.Sum([]byte("bad"))
+	for lifted, want := range map[bool]error{false: nil, true: fail.ErrConflict} {
+		head := m.force(Head{}, "r/pool/good=")
+		head.Takedowns.Orders = []trust.Order{{ID: 1, File: bad, Lifted: lifted}}
+		_, err := New(m, m.request(head, "r/Packages=Filename:pool/bad,SHA256:"+bad.String(), "base")).Apply(t.Context(), head, 10)
+		if !errors.Is(err, want) {
+			t.Errorf("lifted %v: got %v", lifted, err)
+		}
+	}
+}
+
+func TestARevertSearchesOnlyTextsThatTheGuardHasNotJudged(t *testing.T) {
+	for name, want := range map[string]error{"Packages": nil, "list.txt": fail.ErrConflict} {
+		m := newMemory(t)
+		restored := m.force(Head{}, ".slipwaypartial=gone pool/gone= "+name+"=Filename:_pool/gone")
+		head := m.force(restored, "-pool/gone "+name+"=")
+		request := m.request(head, name+"=Filename:_pool/gone", "base")
+		request.RestoredTree = &restored.Tree
+		if _, err := New(m, request).Apply(t.Context(), head, 10); !errors.Is(err, want) {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
 }

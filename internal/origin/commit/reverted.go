@@ -17,7 +17,7 @@ const (
 // revertedTextsHold is for indexes of unknown formats, which a publisher guards with --depends, and a revert can't.
 // It refuses to restore a text that names a file which has been deleted since. No text is read unless one has.
 func revertedTextsHold(t *transaction) rule {
-	if t.AllowMissing || t.RestoredTree == nil {
+	if t.AllowMissing || t.RestoredTree == nil || t.Stage != "" {
 		return rule{}
 	}
 	var texts []manifest.Item
@@ -45,7 +45,7 @@ func (t *transaction) searchTexts(ctx context.Context, texts []manifest.Item, ch
 		if err != nil {
 			return err
 		}
-		if !isLeaf(c.Old) || len(deleted) == maxSearchedPaths || t.isEmbargoed(c.Path) {
+		if !isLeaf(c.Old) || len(deleted) == maxSearchedPaths || t.isEmbargoed(c.Path) || t.store.Withdrawn(c.Old) {
 			continue
 		}
 		if now, _, err := t.resolveVisible(ctx, after, c.Path); err != nil {
@@ -58,10 +58,16 @@ func (t *transaction) searchTexts(ctx context.Context, texts []manifest.Item, ch
 		return ctx.Err()
 	}
 	for _, text := range texts {
-		content, stop := t.indexSource().Open(ctx, text.Entry)
-		found := indexfile.Search(text.Path, indexfile.Open(content), deleted)
-		stop()
-		if found != "" {
+		var found string
+		if err := t.readText(ctx, text, func(plain *indexfile.Plain) { found = indexfile.Search(text.Path, plain, deleted) }); err != nil {
+			return err
+		}
+		if found == "" {
+			continue
+		}
+		if judged, err := t.result.indexes.Recognizes(ctx, text.Path); err != nil {
+			return t.explainIndexError(err)
+		} else if !judged {
 			return refuse(fail.ErrConflict, "nothing was published: %q names %q, which has since been deleted; %s, or add --allow-missing", text.Path, found, revertAdvice)
 		}
 	}
@@ -72,11 +78,12 @@ func (t *transaction) searchTexts(ctx context.Context, texts []manifest.Item, ch
 func (t *transaction) mentionsIn(ctx context.Context, texts []manifest.Item) *indexfile.Mentions {
 	for _, text := range texts {
 		if !t.textsRead[text.Sum] {
-			t.textsRead[text.Sum] = true
-			content, stop := t.indexSource().Open(ctx, text.Entry)
-			t.mentions.Add(indexfile.Open(content))
-			stop()
+			t.textsRead[text.Sum] = t.readText(ctx, text, func(plain *indexfile.Plain) { t.mentions.Add(plain) }) == nil
 		}
 	}
 	return &t.mentions
+}
+
+func (t *transaction) readText(ctx context.Context, text manifest.Item, read func(*indexfile.Plain)) error {
+	return t.store.Indexes().ReadText(ctx, t.indexSource(), text.Entry, read)
 }

@@ -1,249 +1,224 @@
 package indexguard
 
 import (
-	"context"
-	"errors"
+	"cmp"
+	"hash/maphash"
+	"iter"
+	"path"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/RaduBerinde/btreemap"
 
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// A catalog has all that decides where readers find a tree's indexes. It never changes, and
-// shares its parts with the catalog that it was made from. A symlink takes about 250 bytes.
+// A catalog has a tree's symlinks and indexes, and finds those that a changed path can matter to.
+// It never changes, and shares all but its differences with the catalog that it was made from.
 type catalog struct {
-	root  object.ID
-	marks []mark // in tree order
-	*layout
+	root    object.ID
+	marks   *btreemap.BTreeMap[string, *mark] // by their paths, in tree order
+	filed   *btreemap.BTreeMap[filing, struct{}]
+	indexes int
+	// ownBytes is about what it doesn't share, and moved counts the paths of all the moves that led to it.
+	ownBytes, moved int
 	// damage, unless nil, has kept the survey out of some folder, so marks may be lacking.
 	damage error
 }
 
-// A mark is a symlink, or a file with an index's name.
+// A mark is a symlink, or a file with an index's name. A symlink takes about 250 bytes, and an index 600.
 type mark struct {
-	targetName indexfile.Name // of a symlink; it lies here so that all can be scanned quickly
-	*marked
-}
-
-type marked struct {
-	path   string
-	target string // of a symlink
+	path string
 	// end is the index or folder that a reader finds there, by its real path. It is nil for anything else.
-	end *manifest.Item
+	end     *manifest.Item
+	indexes []*index
+	// labels are those that it is filed under, of which the first linkLabels come of following it as a symlink.
+	labels     []label
+	linkLabels int32
+	isLink     bool
 }
 
-func (m *marked) leadsTo(kind manifest.Kind) bool { return m.end != nil && m.end.Kind == kind }
-
-// changedNames has the last step of each path that reads differently in one tree than in another,
-// directly or through a symlink. A path with none of these steps reads the same.
-type changedNames struct {
-	all indexfile.Names
-	// lost are those that may have led to a file before.
-	lost indexfile.Names
-	// lostPackages are the folders in which a file with a package's extension has gone or changed.
-	lostPackages []string
-	// relinksFolder says that a symlink to a folder has come or gone.
-	relinksFolder bool
-	// came and went have the [indexfile.FileKey] of each file that only one tree of the last move has.
-	came, went indexfile.Names
+func (m *mark) leadsTo(kind manifest.Kind) bool {
+	return m != nil && m.end != nil && m.end.Kind == kind
 }
 
-// moveTo returns the view of another tree. It reads only what differs.
-func (v view) moveTo(ctx context.Context, root object.ID) (view, changedNames, error) {
-	if root == v.root && !v.incomplete {
-		return v, changedNames{}, nil
+func (m *mark) bytes() int { return 300 + len(m.path) + 40*len(m.labels) + 150*len(m.indexes) }
+
+// An index is one form of one, such as a Packages.gz, as clients read it.
+type index struct {
+	format indexfile.Format
+	indexfile.Reading
+	file *manifest.Item // by its real path
+	// entry is the path at which clients find its mark. For an rpm list that is the repomd.xml's.
+	entry string
+}
+
+// sameAs reports whether two indexes name the same files, wherever they lie.
+func (i *index) sameAs(other *index) bool {
+	return i.content() == other.content() && slices.Equal(i.Bases, other.Bases)
+}
+
+func (i *index) content() content { return contentOf(i.format, i.file.Entry) }
+
+// A label is the hash of something that marks are found by. One that clashes only finds too many.
+type label uint64
+
+type labelKind uint8
+
+const (
+	// watches is for a real path whose entry a mark was worked out from.
+	watches labelKind = iota
+	// endsAt is for the real path that a symlink leads to.
+	endsAt
+	// namesBeneath is for a path that an index's names lead through.
+	namesBeneath
+	// unread is for an index whose summary the catalog has not seen, so that it may name anything.
+	unread
+	// shelved is for an index whose summary is on the disk.
+	shelved
+	// reads is for an index's content and bases.
+	reads
+)
+
+var seed = maphash.MakeSeed()
+
+func (k labelKind) of(path string) label { return label(maphash.String(seed, path)) + label(k) }
+
+func (i *index) label() label {
+	return reads.of(i.Bases[len(i.Bases)-1]+"/"+i.Bases[0]) + label(maphash.Comparable(seed, i.content()))
+}
+
+type filing struct {
+	label label
+	path  string
+}
+
+func compareFilings(a, b filing) int {
+	if a.label != b.label {
+		return cmp.Compare(a.label, b.label)
 	}
-	return v.moveOn(ctx, root, changedNames{})
+	return strings.Compare(a.path, b.path)
 }
 
-// moveOn is moveTo for a view that has come from another. The names that it returns include that earlier move's.
-func (v view) moveOn(ctx context.Context, root object.ID, earlier changedNames) (view, changedNames, error) {
-	m := move{
-		tree: manifest.Tree{Nodes: v.Nodes, Root: root}, withdrawn: v.Withdrawn, marks: v.marks, added: map[*marked]bool{}, relinksFolder: earlier.relinksFolder,
-		all: slices.Clone(earlier.all), lost: slices.Clone(earlier.lost), lostPackages: slices.Clone(earlier.lostPackages),
-	}
-	if err := m.takeDiff(ctx, v.root); err != nil {
-		return view{}, changedNames{}, err
-	}
-	if err := m.followSymlinks(ctx); err != nil {
-		return view{}, changedNames{}, err
-	}
-	changes := changedNames{all: indexfile.NewNames(m.all), lost: indexfile.NewNames(m.lost), lostPackages: m.lostPackages, relinksFolder: m.relinksFolder}
-	changes.came, changes.went = indexfile.NewNames(m.came), indexfile.NewNames(m.went)
-	next := view{v.Guard, v.Source, &catalog{root: root, marks: m.marks, layout: v.layout, damage: v.damage}}
-	if !m.movesIndexes && !v.incomplete && !v.primaryNames.Intersects(changes.all) {
-		return next, changes, nil
-	}
-	var err error
-	next.layout, err = next.layOut(ctx)
-	return next, changes, err
+const degree = 16
+
+func newCatalog() *catalog {
+	return &catalog{marks: btreemap.New[string, *mark](degree, manifest.ComparePaths), filed: btreemap.New[filing, struct{}](degree, compareFilings)}
 }
 
-// A move brings a catalog's marks to another tree.
-type move struct {
-	tree      manifest.Tree
-	withdrawn func(manifest.Entry) bool
-	marks     []mark
-	owned     bool             // marks is no longer the first catalog's
-	added     map[*marked]bool // by this move, so their ends are of its tree
+// cloning is held for each Clone, which writes to the map that it copies, though to nothing that readers see.
+var cloning sync.Mutex
 
-	all, lost     []indexfile.Name
-	came, went    []indexfile.Name
-	lostPackages  []string
-	movesIndexes  bool
-	relinksFolder bool
+func clone[K, V any](m *btreemap.BTreeMap[K, V]) *btreemap.BTreeMap[K, V] {
+	cloning.Lock()
+	defer cloning.Unlock()
+	return m.Clone()
 }
 
-func isMarked(path string, e manifest.Entry) bool {
-	return e.Kind == manifest.Symlink || (e.Kind == manifest.File && indexfile.HasIndexName(path))
+// draft returns a copy for another tree, which may be changed until it is shared.
+func (c catalog) draft(root object.ID) *catalog {
+	c.root, c.marks, c.filed, c.ownBytes = root, clone(c.marks), clone(c.filed), 0
+	return &c
 }
 
-func (m *move) takeDiff(ctx context.Context, from object.ID) error {
-	var merged []mark
-	rest := m.marks
-	for c, err := range manifest.ParallelDiff(ctx, m.tree.Nodes, from, m.tree.Root) {
-		if err != nil {
-			return err
+// put replaces a path's mark, or deletes it if the next is nil.
+func (c *catalog) put(path string, next *mark) {
+	if _, old, found := c.marks.Delete(path); found {
+		c.indexes -= len(old.indexes)
+		for _, l := range old.labels {
+			c.filed.Delete(filing{l, path})
 		}
-		m.all = append(m.all, indexfile.FileName(c.Path))
-		if c.Old.Kind != manifest.Absent {
-			m.noteLost(c.Path)
-		}
-		if c.Old.Kind == manifest.File {
-			m.went = append(m.went, indexfile.FileKey(c.Path, c.Old.Size, c.Old.Sum))
-		}
-		if c.New.Kind == manifest.File && !m.withdrawn(c.New) {
-			m.came = append(m.came, indexfile.FileKey(c.Path, c.New.Size, c.New.Sum))
-		}
-		if !isMarked(c.Path, c.Old) && !isMarked(c.Path, c.New) {
-			continue
-		}
-		at, found := slices.BinarySearchFunc(rest, c.Path, compareMark)
-		merged, rest, m.owned = append(merged, rest[:at]...), rest[at:], true
-		if found {
-			m.note(rest[0].marked)
-			rest = rest[1:]
-		}
-		if !isMarked(c.Path, c.New) {
-			continue
-		}
-		added, err := m.newMark(ctx, c.Path, c.New)
-		if err != nil {
-			return err
-		}
-		merged, m.added[added.marked] = append(merged, added), true
-		m.note(added.marked)
 	}
-	if m.owned {
-		m.marks = append(merged, rest...)
+	if next == nil {
+		return
 	}
-	return nil
-}
-
-func (m *move) noteLost(path string) {
-	m.lost = append(m.lost, indexfile.FileName(path))
-	dir, last := manifest.Parent(path), len(m.lostPackages)-1
-	if indexfile.IsPackage(path) && (last < 0 || m.lostPackages[last] != dir) {
-		m.lostPackages = append(m.lostPackages, dir)
+	c.marks.ReplaceOrInsert(next.path, next)
+	c.indexes += len(next.indexes)
+	c.ownBytes += next.bytes()
+	for _, l := range next.labels {
+		c.filed.ReplaceOrInsert(filing{l, next.path}, struct{}{})
 	}
 }
 
-func compareMark(m mark, path string) int { return manifest.ComparePaths(m.path, path) }
-
-func (m *move) newMark(ctx context.Context, path string, e manifest.Entry) (_ mark, err error) {
-	added := &marked{path: strings.Clone(path), target: strings.Clone(e.Target)}
-	if e.Kind == manifest.File {
-		added.end = detach(manifest.Item{Path: path, Entry: e})
-	} else {
-		added.end, err = m.endOf(ctx, path)
-	}
-	return mark{indexfile.FileName(strings.TrimRight(added.target, "/.")), added}, err
+// mark returns nil if a real path has none.
+func (c *catalog) mark(path string) *mark {
+	_, m, _ := c.marks.Get(path)
+	return m
 }
 
-// detach copies an item, so that it keeps no node in memory. A folder's content is left out, as it changes often.
-func detach(item manifest.Item) *manifest.Item {
-	item.Path, item.Name = strings.Clone(item.Path), ""
-	if item.Kind == manifest.Dir {
-		item.Entry = manifest.Entry{Kind: manifest.Dir}
-	}
-	return &item
-}
-
-func (m *move) endOf(ctx context.Context, link string) (*manifest.Item, error) {
-	end, err := resolve(ctx, m.tree, link)
-	if end.Kind == manifest.Dir || (end.Kind == manifest.File && indexfile.HasIndexName(link)) {
-		return detach(end), nil
-	}
-	return nil, err
-}
-
-// note takes a mark that comes or goes.
-func (m *move) note(changed *marked) {
-	m.movesIndexes = m.movesIndexes || changed.end != nil
-	if changed.leadsTo(manifest.Dir) {
-		name := indexfile.FolderName(changed.path)
-		m.all, m.lost, m.relinksFolder = append(m.all, name), append(m.lost, name), true
+// labelled yields the paths of the marks that are filed under a label.
+func (c *catalog) labelled(l label) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		c.filed.AscendFunc(btreemap.GE(filing{label: l}), btreemap.Max[filing](), func(f filing, _ struct{}) bool { return f.label == l && yield(f.path) })
 	}
 }
 
-// followSymlinks adds the symlinks whose targets have a changed name, and then those that lead to these.
-func (m *move) followSymlinks(ctx context.Context) error {
-	followed := map[int]bool{}
-	for grew := len(m.marks) > 0; grew; {
-		grew = false
-		m.all = indexfile.NewNames(m.all)
-		changed := indexfile.Names(m.all)
-		for i, link := range m.marks {
-			affected := changed.Has(link.targetName) || (m.relinksFolder && changed.HasStepOf(link.target+"/"))
-			if !affected || link.target == "" || followed[i] {
-				continue
-			}
-			followed[i], grew = true, true
-			if err := m.follow(ctx, i); err != nil {
-				return err
+// beneath yields the marks in a real folder, at any depth.
+func (c *catalog) beneath(dir string) iter.Seq[*mark] {
+	return func(yield func(*mark) bool) {
+		c.marks.AscendFunc(btreemap.GT(dir), btreemap.Max[string](), func(path string, m *mark) bool { return manifest.Within(path, dir) && yield(m) })
+	}
+}
+
+// linksTo is an [indexfile.Links].
+func (c *catalog) linksTo(end string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for link := range c.labelled(endsAt.of(end)) {
+			if m := c.mark(link); m.end != nil && path.Clean(m.end.Path) == end && !yield(link) {
+				return
 			}
 		}
 	}
-	return nil
 }
 
-func (m *move) follow(ctx context.Context, i int) error {
-	link := m.marks[i].marked
-	name := indexfile.FileName(link.path)
-	m.all, m.lost = append(m.all, name), append(m.lost, name)
-	if m.added[link] {
-		return nil
+// has reports whether the tree has an index that names the same files.
+func (c *catalog) has(i *index) bool {
+	for path := range c.labelled(i.label()) {
+		if slices.ContainsFunc(c.mark(path).indexes, i.sameAs) {
+			return true
+		}
 	}
-	end, err := m.endOf(ctx, link.path)
-	if err != nil || sameEnd(end, link.end) {
-		return err
-	}
-	if !m.owned {
-		m.marks, m.owned = slices.Clone(m.marks), true
-	}
-	m.marks[i].marked = &marked{link.path, link.target, end}
-	m.note(link)
-	m.note(m.marks[i].marked)
-	return nil
+	return false
 }
 
-func sameEnd(a, b *manifest.Item) bool {
-	if a == nil || b == nil {
-		return a == b
-	}
-	return a.Path == b.Path && a.Same(b.Entry)
+// A pathSet is in tree order. Its zero value is empty, and copies share their memory.
+type pathSet struct {
+	paths *btreemap.BTreeMap[string, struct{}]
 }
 
-// resolve returns what a path leads to, with its real path and its own stamp, or else an absent entry.
-func resolve(ctx context.Context, tree manifest.Tree, path string) (manifest.Item, error) {
-	realPath, _, err := tree.Resolve(ctx, path)
-	if _, nowhere := errors.AsType[*manifest.NoPathError](err); nowhere {
-		return manifest.Item{}, nil
-	} else if err != nil {
-		return manifest.Item{}, err
+// add reports whether the path is new. The set must not have been shared.
+func (s *pathSet) add(path string) bool {
+	if s.paths == nil {
+		s.paths = btreemap.New[string, struct{}](degree, manifest.ComparePaths)
 	}
-	entry, err := tree.Find(ctx, realPath)
-	return manifest.Item{Path: realPath, Entry: entry}, err
+	_, _, had := s.paths.ReplaceOrInsert(path, struct{}{})
+	return !had
+}
+
+func (s pathSet) has(path string) bool { return s.paths != nil && s.paths.Has(path) }
+
+func (s pathSet) all(yield func(string) bool) {
+	if s.paths != nil {
+		s.paths.AscendFunc(btreemap.Min[string](), btreemap.Max[string](), func(path string, _ struct{}) bool { return yield(path) })
+	}
+}
+
+// copy returns a set that may be added to.
+func (s pathSet) copy() pathSet {
+	if s.paths != nil {
+		s.paths = clone(s.paths)
+	}
+	return s
+}
+
+// with returns a copy, in time that follows what it adds.
+func (s pathSet) with(more iter.Seq[string]) pathSet {
+	s = s.copy()
+	for path := range more {
+		s.add(path)
+	}
+	return s
 }

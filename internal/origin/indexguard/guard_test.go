@@ -27,6 +27,7 @@ type memory struct {
 	mu          sync.Mutex
 	objects     map[object.ID]object.Object
 	built       map[string]manifest.Entry
+	decoded     sync.Map
 	gets, loads int
 }
 
@@ -62,7 +63,12 @@ func (m *memory) Load(_ context.Context, id object.ID) (*manifest.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest.Decode(o.Plain)
+	if node, found := m.decoded.Load(id); found {
+		return node.(*manifest.Node), nil
+	}
+	node, err := manifest.Decode(o.Plain)
+	m.decoded.Store(id, node)
+	return node, err
 }
 
 func (m *memory) file(content string) manifest.Entry {
@@ -82,21 +88,29 @@ func (m *memory) check(t *testing.T, g *Guard, before, after object.ID) error {
 	return testrepo.Must(g.Compare(t.Context(), m.source(), before, after)).CheckNames(t.Context())
 }
 
-var listPaths = []string{"dists/s/Packages", "dists/t/Packages"}
+var listPaths = []string{"dists/s/source/Packages", "dists/t/source/Packages"}
 
-// brokenIn looks every name of every list up.
-func brokenIn(t *testing.T, m *memory, root object.ID) map[string]bool {
-	tree, broken := manifest.Tree{Nodes: m, Root: root}, map[string]bool{}
+type listed struct {
+	list object.ID
+	name string
+}
+
+// faultsIn looks every name of every list up. It gives 1 for one that is missing, and 2 for one that has other bytes.
+func faultsIn(t *testing.T, m *memory, root object.ID) map[listed]int {
+	tree, faults := manifest.Tree{Nodes: m, Root: root}, map[listed]int{}
 	for _, name := range listPaths {
-		content, stop := m.source().Open(t.Context(), testrepo.Must(resolve(t.Context(), tree, name)).Entry)
-		testrepo.Must(indexfile.Parse(indexfile.AptList, content, func(f *indexfile.File) {
-			if file := testrepo.Must(resolve(t.Context(), tree, string(f.Name))); file.Kind != manifest.File || int64(file.Size) != f.Size {
-				broken[string(f.Name)] = true
+		list := testrepo.Must(resolve(t.Context(), tree, name))
+		content := m.source().open(t.Context(), list.Entry)
+		testrepo.Must(indexfile.Parse(indexfile.AptList, indexfile.Open(content, indexfile.NewMeter(t.Context(), nil)), func(f *indexfile.File) {
+			if file := testrepo.Must(resolve(t.Context(), tree, string(f.Name))); file.Kind != manifest.File {
+				faults[listed{list.Sum, string(f.Name)}] = 1
+			} else if int64(file.Size) != f.Size {
+				faults[listed{list.Sum, string(f.Name)}] = 2
 			}
 		}))
-		stop()
+		content.stop()
 	}
-	return broken
+	return faults
 }
 
 func TestTheGuardAgreesWithLookingEverythingUp(t *testing.T) {
@@ -109,7 +123,7 @@ func TestTheGuardAgreesWithLookingEverythingUp(t *testing.T) {
 		list := func() manifest.Entry {
 			return m.file(fmt.Sprintf("Filename: pool/%s\nSize: 1\n\nFilename: pool/%s\nSize: 1\n", inPool(), inPool()))
 		}
-		guard, root := New(), m.set(t, object.ID{}, "pool/keep", m.file(""))
+		guard, root := New(""), m.set(t, object.ID{}, "pool/keep", m.file(""))
 		for range 40 {
 			next := root
 			for range 1 + random.IntN(2) {
@@ -125,8 +139,8 @@ func TestTheGuardAgreesWithLookingEverythingUp(t *testing.T) {
 					next = m.set(t, next, "pool/"+inPool(), m.file(pick("1", "1", "2", "33")))
 				}
 			}
-			gained, old := brokenIn(t, m, next), brokenIn(t, m, root)
-			maps.DeleteFunc(gained, func(name string, _ bool) bool { return old[name] })
+			gained, old := faultsIn(t, m, next), faultsIn(t, m, root)
+			maps.DeleteFunc(gained, func(name listed, fault int) bool { return old[name] >= fault })
 			err := m.check(t, guard, root, next)
 			if _, isFault := errors.AsType[Fault](err); isFault != (len(gained) > 0) || isFault != (err != nil) {
 				t.Fatalf("seed %d: got %v; the tree has gained %v", seed, err, gained)
@@ -141,16 +155,19 @@ func TestTheGuardAgreesWithLookingEverythingUp(t *testing.T) {
 }
 
 func TestWorkFollowsTheChange(t *testing.T) {
-	m, guard := newMemory(), New()
+	m, guard := newMemory(), New("")
 	root := m.set(t, object.ID{}, "pool/main/other.deb", m.file(""))
 	root = m.set(t, root, ".slipwaypartial", m.file("lib*"))
-	root = m.set(t, root, "dists/s/Packages", m.file(string(testindex.Text(1, 20_000))))
+	root = m.set(t, root, "dists/s/source/Packages", m.file(string(testindex.Text(1, 20_000))))
 	if err := guard.Warm(t.Context(), m.source(), root); err != nil {
 		t.Fatal(err)
 	}
 	whole := m.gets
+	if err := m.check(t, guard, object.ID{}, root); err != nil {
+		t.Fatal(err)
+	}
 	for name, next := range map[string]object.ID{
-		"an edit":    m.set(t, root, "dists/s/Packages", m.file(string(testindex.Text(1, 20_000, 7, 15_000)))),
+		"an edit":    m.set(t, root, "dists/s/source/Packages", m.file(string(testindex.Text(1, 20_000, 7, 15_000)))),
 		"a deletion": m.set(t, root, "pool/main/other.deb", manifest.Entry{}),
 	} {
 		m.gets, m.loads = 0, 0
@@ -162,7 +179,7 @@ func TestWorkFollowsTheChange(t *testing.T) {
 
 func TestFormsThatAgreeAreKeptOnceAndOneThatDiffersIsJudged(t *testing.T) {
 	t.Parallel()
-	m, guard := newMemory(), New()
+	m, guard := newMemory(), New("")
 	root := m.set(t, m.set(t, object.ID{}, "pool/main/other.deb", m.file("")), ".slipwaypartial", m.file("lib*"))
 	withForms := func(root object.ID, text, inXZ []byte) object.ID {
 		root = m.set(t, root, "Packages", m.file(string(text)))
@@ -185,14 +202,14 @@ func TestALargeListInXZIsJudgedWholeOrByItsBlocks(t *testing.T) {
 	noise := fmt.Sprintf("Description: %x\n", testindex.Noise(1, 40_000))
 	many := testindex.XZ([]byte("Filename: pool/a\n" + noise + "\n"))
 	last := testindex.XZ([]byte("Filename: pool/b\n"))
-	for byBlocks, file := range map[bool][]byte{
+	for inBlocks, file := range map[bool][]byte{
 		true:  append(bytes.Repeat(many, 30), last...),
 		false: slices.Concat(many, testindex.XZ(append(testindex.Noise(1, xz.MaxBlock), "\n\n"...)), last),
 	} {
-		m, guard := newMemory(), New()
+		m, guard := newMemory(), New("")
 		root := m.set(t, object.ID{}, "pool/a", m.file(""))
 		err := m.check(t, guard, root, m.set(t, root, "Packages.xz", m.file(string(file))))
-		if kept := guard.lists.values.Keys(); !strings.Contains(fmt.Sprint(err), `names "pool/b"`) || kept[0].byBlocks != byBlocks {
+		if kept := guard.lists.values.Keys(); !strings.Contains(fmt.Sprint(err), `names "pool/b"`) || (kept[0].way == byBlocks) != inBlocks {
 			t.Errorf("got %v, and the lists %v", err, kept)
 		}
 	}
@@ -203,13 +220,13 @@ func TestTheFormThatDnfPrefersIsJudged(t *testing.T) {
 	root := m.set(t, object.ID{}, "repodata/1", m.file("<m/>"))
 	root = m.set(t, root, "repodata/2", m.file(`<m><package><location href="a.rpm"/></package></m>`))
 	repomd := `<repomd><data type="primary"><location href="repodata/1"/></data><data type="primary_zck"><location href="repodata/2"/></data></repomd>`
-	if err := m.check(t, New(), root, m.set(t, root, "repodata/repomd.xml", m.file(repomd))); !strings.Contains(fmt.Sprint(err), `"repodata/2" names "a.rpm"`) {
+	if err := m.check(t, New(""), root, m.set(t, root, "repodata/repomd.xml", m.file(repomd))); !strings.Contains(fmt.Sprint(err), `"repodata/2" names "a.rpm"`) {
 		t.Errorf("got %v", err)
 	}
 }
 
 func TestAFileThatTheStepBroughtIsLookedUpOnlyIfItChangesAgain(t *testing.T) {
-	m, guard := newMemory(), New()
+	m, guard := newMemory(), New("")
 	head := m.set(t, object.ID{}, "pool/keep", m.file(""))
 	staged, list := head, ""
 	for i := range 100 {
@@ -239,7 +256,7 @@ func TestAFileThatTheStepBroughtIsLookedUpOnlyIfItChangesAgain(t *testing.T) {
 }
 
 func TestAListInMemoryIsNotShownToARequestThatCannotReadIt(t *testing.T) {
-	m, guard := newMemory(), New()
+	m, guard := newMemory(), New("")
 	before := m.set(t, object.ID{}, "pool/a", m.file(""))
 	after := m.set(t, before, "Packages", m.file("Filename: pool/secret"))
 	if err := m.check(t, guard, before, after); !strings.Contains(fmt.Sprint(err), "secret") {
@@ -253,7 +270,7 @@ func TestAListInMemoryIsNotShownToARequestThatCannotReadIt(t *testing.T) {
 }
 
 func TestADamagedFolderHoldsUpOnlyTheDeletionOfPackages(t *testing.T) {
-	m, guard := newMemory(), New()
+	m, guard := newMemory(), New("")
 	root := m.set(t, object.ID{}, "pool/a.deb", m.file(""))
 	root = m.set(t, root, "dists/Packages", m.file("Filename: pool/a.deb"))
 	added, deleted := m.set(t, root, "pool/b.deb", m.file("")), m.set(t, root, "pool/a.deb", manifest.Entry{})

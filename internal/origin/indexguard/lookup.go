@@ -3,149 +3,138 @@ package indexguard
 import (
 	"context"
 	"errors"
-	"io"
 	"path"
 	"strings"
 
-	"github.com/harborline/slipway/internal/base/pathlist"
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 )
 
-// What can be wrong with a name.
-const (
-	missing    = "would be missing"
-	otherBytes = "would have another size or hash"
-)
-
-// A lookup finds the files of one list in one tree.
-type lookup struct {
+// A finder looks paths up in one tree, and remembers some of their folders. It is not safe for concurrent use.
+type finder struct {
 	view
 	ctx     context.Context
-	base    string
-	folders map[string]manifest.Entry
-	// forms is set for a Release, which lists forms of an index that the archive doesn't ship. It has their names, by their stem.
-	forms map[string][]string
+	folders map[string]manifest.Item
+	bytes   int
 }
 
-func (v view) newLookup(ctx context.Context, format indexfile.Format, base string, list *indexfile.List) *lookup {
-	l := &lookup{view: v, ctx: ctx, base: base, folders: map[string]manifest.Entry{"": {Kind: manifest.Dir, Tree: v.root}}}
-	if format == indexfile.Release {
-		l.forms = map[string][]string{}
-		for r := range list.Records() {
-			l.forms[indexfile.Stem(r.Name)] = append(l.forms[indexfile.Stem(r.Name)], r.Name)
-		}
-	}
-	return l
-}
+const (
+	finderBytes = 512 << 10
+	folderBytes = 200
+)
 
-// judge returns the path that a record leads to, and what is wrong with it, if anything.
-func (l *lookup) judge(r indexfile.Record) (name, wrong string, _ error) {
-	name = path.Join(l.base, r.Name)
-	file, err := l.find(name)
-	switch {
-	case err != nil:
-		return name, "", err
-	case file.Kind != manifest.File && l.forms != nil:
-		return l.judgeOtherForms(indexfile.Stem(r.Name))
-	case file.Kind != manifest.File && r.Signature != indexfile.NoSignature:
-		lacked, err := l.lacksSignature(name)
-		if lacked && r.Signature == indexfile.Signed {
-			wrong = missing
-		}
-		return name, wrong, err
-	case file.Kind != manifest.File:
-		return name, missing, nil
-	case r.Contradicts(file.Sum), r.Size != indexfile.UnknownSize && uint64(r.Size) != file.Size:
-		return name, otherBytes, nil
-	}
-	return name, "", nil
-}
-
-// lacksSignature reports whether a pacman package is there, and its signature isn't.
-func (l *lookup) lacksSignature(name string) (bool, error) {
-	if signature, err := l.find(name); err != nil || signature.Kind == manifest.File {
-		return false, err
-	}
-	signed, err := l.find(strings.TrimSuffix(name, indexfile.PacmanSignature))
-	return signed.Kind == manifest.File, err
-}
-
-func (l *lookup) judgeOtherForms(stem string) (name, wrong string, _ error) {
-	for _, other := range l.forms[stem] {
-		if file, err := l.find(path.Join(l.base, other)); file.Kind == manifest.File || err != nil {
-			return path.Join(l.base, stem), "", err
-		}
-	}
-	return path.Join(l.base, stem), missing, nil
+func (v view) finder(ctx context.Context) *finder {
+	return &finder{view: v, ctx: ctx, folders: map[string]manifest.Item{}}
 }
 
 // find returns what a reader gets at a clean path. That is nothing if it has been taken down.
-func (l *lookup) find(name string) (manifest.Entry, error) {
-	entry, err := l.follow(name)
-	if entry.Kind == manifest.File && l.Withdrawn(entry) {
-		return manifest.Entry{}, err
+func (f *finder) find(name string) (manifest.Item, error) {
+	found, err := f.follow(name)
+	if found.Kind == manifest.File && f.Withdrawn(found.Entry) {
+		return manifest.Item{}, err
 	}
-	return entry, err
+	return found, err
 }
 
-func (l *lookup) follow(name string) (_ manifest.Entry, err error) {
+// follow returns what a clean path leads to, with its real path, or else an absent entry. The top folder is "" or ".".
+func (f *finder) follow(name string) (manifest.Item, error) {
 	if len(name) > manifest.MaxPath {
-		return manifest.Entry{}, nil
+		return manifest.Item{}, nil
+	}
+	if name == "" || name == "." {
+		return manifest.Item{Entry: manifest.Entry{Kind: manifest.Dir, Tree: f.root}}, nil
+	}
+	dir, _ := manifest.Split(name)
+	folder, err := f.folder(dir)
+	if err != nil {
+		return manifest.Item{}, err
+	}
+	return f.child(folder, name)
+}
+
+func (f *finder) child(folder manifest.Item, name string) (found manifest.Item, err error) {
+	if folder.Kind != manifest.Dir {
+		return manifest.Item{}, nil
 	}
 	dir, last := manifest.Split(name)
-	folder, known := l.folders[dir]
-	if !known {
-		if folder, err = l.follow(dir); err != nil {
-			return manifest.Entry{}, err
-		}
-		l.folders[dir] = folder
+	switch found.Entry, err = f.tree().Child(f.ctx, folder.Entry, last); {
+	case found.Kind == manifest.Symlink:
+		return resolve(f.ctx, f.tree(), name)
+	case found.Kind == manifest.Absent:
+	case dir == folder.Path:
+		found.Path = name
+	default:
+		found.Path = manifest.Join(folder.Path, last)
 	}
+	return found, err
+}
+
+// folder walks from the top, and stops at the first step that is no folder.
+func (f *finder) folder(dir string) (here manifest.Item, err error) {
+	if known, found := f.folders[dir]; found {
+		return known, nil
+	}
+	here, _ = f.follow("")
+	for end := 0; end < len(dir) && here.Kind == manifest.Dir; {
+		step, _, _ := strings.Cut(dir[end+1:], "/")
+		end += 1 + len(step)
+		next, found := f.folders[dir[:end]]
+		if !found {
+			way := strings.Clone(dir[:end])
+			if next, err = f.child(here, way); err != nil {
+				return manifest.Item{}, err
+			}
+			if f.bytes += folderBytes + len(way) + len(next.Path); f.bytes > finderBytes {
+				f.bytes = 0
+				clear(f.folders)
+			}
+			next.Name = ""
+			f.folders[way] = next
+		}
+		here = next
+	}
+	return here, nil
+}
+
+// resolve returns what a path leads to, with its real path and its own stamp, or else an absent entry.
+func resolve(ctx context.Context, tree manifest.Tree, path string) (manifest.Item, error) {
+	realPath, _, err := tree.Resolve(ctx, path)
+	if _, nowhere := errors.AsType[*manifest.NoPathError](err); nowhere {
+		return manifest.Item{}, nil
+	} else if err != nil {
+		return manifest.Item{}, err
+	}
+	entry, err := tree.Find(ctx, realPath)
+	return manifest.Item{Path: realPath, Entry: entry}, err
+}
+
+// markAt returns the mark that a reader finds at a path, or nil.
+func (f *finder) markAt(name string) (*mark, error) {
+	folder, err := f.folder(manifest.Parent(name))
 	if folder.Kind != manifest.Dir {
-		return manifest.Entry{}, nil
+		return nil, err
 	}
-	entry, err := l.tree().Child(l.ctx, folder, last)
-	if err != nil || entry.Kind != manifest.Symlink {
-		return entry, err
-	}
-	end, err := resolve(l.ctx, l.tree(), name)
-	return end.Entry, err
+	return f.mark(manifest.Join(folder.Path, path.Base(name))), nil
 }
 
-// exemptions are the paths that a tree's [indexfile.PartialFile] files match.
-type exemptions struct{ filter pathlist.Filter }
-
-func (v view) newExemptions(ctx context.Context) *exemptions {
-	budget := &pathlist.Budget{}
-	rules, _ := budget.NewRules(nil) // no pattern is malformed
-	enter := func(dir string, above *pathlist.Rules) (*pathlist.Rules, error) {
-		name := manifest.Join(dir, indexfile.PartialFile)
-		file, err := resolve(ctx, v.tree(), name)
-		if err != nil || file.Kind != manifest.File || v.Withdrawn(file.Entry) {
-			return above, err
-		}
-		content := v.open(ctx, file.Entry)
-		defer content.stop()
-		var text strings.Builder
-		if _, err := io.Copy(&text, io.LimitReader(content, pathlist.MaxPatternBytes+1)); err != nil {
-			return nil, &UnavailableError{Path: name, Err: err}
-		}
-		rules, err := budget.With(above, dir, text.String())
-		if err != nil {
-			return nil, faultf("correct it", "%q can't be read: %v", name, err)
-		}
-		return rules, nil
+// formsOf returns the forms that this tree has of an index, which may be another tree's. That of the same name is first.
+func (f *finder) formsOf(i *index) (forms []*index, _ error) {
+	if folder, err := f.folder(manifest.Parent(i.entry)); folder.Kind != manifest.Dir {
+		return nil, err
 	}
-	return &exemptions{pathlist.Filter{Rules: rules, Enter: enter, Budget: budget}}
-}
-
-func (e *exemptions) has(name string) (bool, error) {
-	if manifest.CheckPath(name) != nil {
-		return false, nil //nolint:nilerr // no pattern matches a path outside the tree
+	for _, name := range indexfile.Forms(i.entry) {
+		m, _ := f.markAt(name) // whose folder is known
+		if m == nil || (m.end != nil && f.isWithdrawn(f.ctx, m.end)) {
+			continue
+		}
+		for _, form := range m.indexes {
+			if (form.format == indexfile.Repomd) != (i.format == indexfile.Repomd) {
+				continue
+			}
+			if forms = append(forms, form); name == i.entry && form.format == i.format && form.Bases[0] == i.Bases[0] && path.Ext(form.At) == path.Ext(i.At) {
+				forms[0], forms[len(forms)-1] = form, forms[0]
+			}
+		}
 	}
-	exempt, err := e.filter.Excludes(name, false)
-	if errors.Is(err, pathlist.ErrTooCostly) {
-		return false, faultf("use fewer", "the patterns in %s take too long to match", indexfile.PartialFile)
-	}
-	return exempt, err
+	return forms, nil
 }

@@ -9,41 +9,57 @@ import (
 )
 
 // survey makes a tree's catalog from nothing. It passes over damaged folders, which should stop no publish elsewhere.
-func (g *Guard) survey(ctx context.Context, source Source, root object.ID) (_ view, err error) {
-	s := surveyor{move: move{tree: manifest.Tree{Nodes: source.Nodes, Root: root}}}
-	s.walk(ctx, "", root)
-	if err := ctx.Err(); err != nil {
-		return view{}, err
-	}
-	v := view{g, source, &catalog{root: root, marks: s.marks, damage: s.damage}}
-	v.layout, err = v.layOut(ctx)
-	return v, err
+func (g *Guard) survey(ctx context.Context, source Source, root object.ID) (view, error) {
+	m := view{g, source, newCatalog()}.newMove(root)
+	m.goesOn = func(err error) { m.next.damage = cmp.Or(m.next.damage, err) }
+	m.walk(ctx, "", root)
+	return m.next, m.run(ctx)
 }
 
-type surveyor struct {
-	move
-	damage error
-}
-
-// walk adds the marks beneath one of a folder's nodes.
-func (s *surveyor) walk(ctx context.Context, dir string, id object.ID) {
+// walk places the marks beneath one of a folder's nodes.
+func (m *move) walk(ctx context.Context, dir string, id object.ID) {
 	if id.IsZero() || ctx.Err() != nil {
 		return
 	}
-	node, err := s.tree.Nodes.Load(ctx, id)
+	node, err := m.next.Nodes.Load(ctx, id)
 	if err != nil {
-		s.damage = cmp.Or(s.damage, err)
+		m.goesOn(err)
 		return
 	}
 	for _, link := range node.Links {
-		s.walk(ctx, dir, link.ID)
+		m.walk(ctx, dir, link.ID)
 	}
 	for _, e := range node.Entries {
 		if e.Kind == manifest.Dir {
-			s.walk(ctx, manifest.Join(dir, e.Name), e.Tree)
+			m.walk(ctx, manifest.Join(dir, e.Name), e.Tree)
 		} else if isMarked(e.Name, e) {
-			found, err := s.newMark(ctx, manifest.Join(dir, e.Name), e)
-			s.marks, s.damage = append(s.marks, found), cmp.Or(s.damage, err)
+			m.place(manifest.Join(dir, e.Name), e)
 		}
 	}
+}
+
+// restore returns the catalog of the tree whose marks are on the shelf, or nil.
+func (g *Guard) restore(ctx context.Context, source Source) *catalog {
+	var saved savedMarks
+	if _, found := g.shelf.get(marksFile, &saved); !found {
+		return nil
+	}
+	m := view{g, source, newCatalog()}.newMove(saved.Root)
+	f := m.next.finder(ctx)
+	for _, path := range saved.Paths {
+		dir, name := manifest.Split(path)
+		folder, err := f.folder(dir)
+		if err != nil {
+			return nil
+		}
+		entry, err := f.tree().Child(ctx, folder.Entry, name)
+		if err != nil {
+			return nil
+		}
+		m.place(path, entry)
+	}
+	if m.run(ctx) != nil {
+		return nil
+	}
+	return m.next.catalog
 }

@@ -68,6 +68,15 @@ func (c *chunk) append(b, data []byte) []byte {
 	return append(b, data...)
 }
 
+// A filter is what a block's text went through before LZMA2.
+type filter uint8
+
+const (
+	noFilter filter = iota
+	x86Filter
+	otherFilter
+)
+
 // A container splits a file into chunks.
 type container struct {
 	in         *bufio.Reader
@@ -76,8 +85,10 @@ type container struct {
 	checkSize  int
 	dictionary int // of the block, or 0 before the first
 
-	filtered bool // the block has a filter besides LZMA2
-	trailing bool // the file has more than its streams
+	filter    filter // the block's, besides LZMA2
+	checkKind byte
+	ended     *check // of the block that the last call of next has ended, if any
+	trailing  bool   // the file has more than its streams
 }
 
 func newContainer(file io.Reader) container {
@@ -104,7 +115,7 @@ func (f *container) takeSize() int { return 1 + int(binary.BigEndian.Uint16(f.ta
 
 // next returns a chunk, and its packed or stored bytes, which are only lent.
 func (f *container) next() (c chunk, data []byte, _ error) {
-	if f.offset == 0 {
+	if f.ended = nil; f.offset == 0 {
 		f.beginStream(&c)
 	}
 	for c.control == controlEnd {
@@ -115,7 +126,10 @@ func (f *container) next() (c chunk, data []byte, _ error) {
 		}
 		if c.control = f.take(1)[0]; c.control == controlEnd {
 			c.framing = append(c.framing, controlEnd)
-			f.frame(&c, -f.offset&3+f.checkSize)
+			f.frame(&c, -f.offset&3)
+			if sum := f.frame(&c, f.checkSize); f.ended == nil {
+				f.ended = &check{f.checkKind, bytes.Clone(sum)}
+			}
 			f.dictionary = 0
 		}
 	}
@@ -162,8 +176,8 @@ func (f *container) beginStream(c *chunk) {
 	if f.err == nil && !IsXZ(header) {
 		f.err = unfit("it isn't xz")
 	}
-	if f.checkSize = 0; header[7]&15 > 0 {
-		f.checkSize = 4 << ((header[7]&15 - 1) / 3)
+	if f.checkKind, f.checkSize = header[7]&15, 0; f.checkKind > 0 {
+		f.checkSize = 4 << ((f.checkKind - 1) / 3)
 	}
 }
 
@@ -171,7 +185,7 @@ func (f *container) beginStream(c *chunk) {
 func (f *container) beginBlock(c *chunk) (found bool, _ error) {
 	for f.err == nil {
 		if words := f.frame(c, 1)[0]; words > 0 {
-			f.dictionary, f.filtered = dictionaryOf(f.frame(c, 4*int(words)+3))
+			f.dictionary, f.filter = dictionaryOf(f.frame(c, 4*int(words)+3))
 			return true, f.err
 		}
 		if !f.endStream(c) {
@@ -207,8 +221,8 @@ func (f *container) endStream(c *chunk) (more bool) {
 }
 
 // dictionaryOf reads a block's header, from its flags on. The last filter is LZMA2, and its one property is that size.
-func dictionaryOf(header []byte) (size int, filtered bool) {
-	const lzma2 = 0x21
+func dictionaryOf(header []byte) (size int, before filter) {
+	const x86, lzma2 = 4, 0x21
 	flags, fields := header[0], bytes.NewBuffer(header[1:])
 	number := func() uint64 {
 		n, _ := binary.ReadUvarint(fields) // a wrong size only limits the distances
@@ -219,13 +233,17 @@ func dictionaryOf(header []byte) (size int, filtered bool) {
 	}
 	var property byte
 	for range 1 + flags&3 {
-		filtered = number() != lzma2 || filtered
+		if id := number(); id == x86 {
+			before = max(before, x86Filter)
+		} else if id != lzma2 {
+			before = otherFilter
+		}
 		if properties := fields.Next(int(number() & 0xff)); len(properties) > 0 {
 			property = properties[0]
 		}
 	}
 	property = min(property, 36) // which is past any limit, and fits an int
-	return (2 | int(property&1)) << (property/2 + 11), filtered
+	return (2 | int(property&1)) << (property/2 + 11), before
 }
 
 // An unpacker turns chunks into text.

@@ -1,20 +1,22 @@
 package xz
 
 import (
+	"cmp"
 	"errors"
+	"hash"
 	"io"
 	"iter"
 )
 
-// ErrFilter is a file whose text went through another filter before LZMA2, such as that for x86 code.
-var ErrFilter = errors.New("it has a filter besides LZMA2")
+// ErrFilter is a file whose text went through a filter before LZMA2, which may have changed it.
+var ErrFilter = errors.New("xz has changed its text with a filter besides LZMA2")
 
 // nextPlain is next for those who want a file's text, and not its bytes. It returns [io.EOF] after the last chunk.
 func (f *container) nextPlain() (chunk, []byte, error) {
 	c, data, err := f.next()
 	switch {
 	case err != nil:
-	case f.filtered:
+	case f.filter == otherFilter:
 		err = ErrFilter
 	case f.trailing:
 		err = unfit("something follows its last xz stream")
@@ -31,26 +33,73 @@ func (f *container) nextPlain() (chunk, []byte, error) {
 type plainReader struct {
 	container
 	unpacker
-	place int
-	end   error
+	reserve func(bytes int) error
+	hash    hash.Hash // of the block so far, or nil
+	place   int
+	end     error
 }
 
-// NewReader returns a file's text, without comparing its checksums. It takes up to twice the dictionary in memory.
-func NewReader(file io.Reader) io.Reader { return &plainReader{container: newContainer(file)} }
+// NewReader returns a file's text. It asks reserve before it takes memory, which is up to a quarter more than the dictionary.
+func NewReader(file io.Reader, reserve func(bytes int) error) io.Reader {
+	return &plainReader{container: newContainer(file), reserve: reserve}
+}
 
 func (r *plainReader) Read(p []byte) (int, error) {
-	for r.place == r.text.end() {
-		if r.end != nil {
-			return 0, r.end
-		}
-		c, data, err := r.nextPlain()
-		if r.end = err; err == nil {
-			r.end = r.unpack(&c, data, r.place, nil)
-		}
+	for r.place == r.text.end() && r.end == nil {
+		r.end = r.readChunk()
+	}
+	if r.end != nil {
+		return 0, r.end
 	}
 	n := copy(p, r.text.from(r.place, len(p)))
 	r.place += n
 	return n, nil
+}
+
+func (r *plainReader) readChunk() error {
+	c, data, err := r.nextPlain()
+	if r.ended != nil && (err == nil || errors.Is(err, io.EOF)) {
+		err = cmp.Or(r.ended.compare(r.hash), err)
+	}
+	if err == nil {
+		err = r.makeRoom(&c)
+	}
+	if err == nil {
+		err = r.unpack(&c, data, r.place, nil)
+	}
+	if err != nil {
+		return err
+	}
+	if len(c.framing) > 0 {
+		r.hash = newHash(r.checkKind)
+	}
+	if r.hash != nil {
+		r.hash.Write(r.text.from(r.place, c.size))
+	}
+	if r.filter == x86Filter && mayHaveCall(r.text.from(max(r.place-4, r.text.start), c.size+4)) {
+		return ErrFilter
+	}
+	return nil
+}
+
+// makeRoom grows the buffer in few steps, each of which leaves garbage, and so that [text.reserve] never does.
+func (r *plainReader) makeRoom(c *chunk) error {
+	const jumpFrom = 8 << 20
+	dictionary := min(r.dictionary, MaxDictionary)
+	needed := min(len(r.text.bytes), max(dictionary, r.lzma.size)+1) + c.size
+	if needed += needed / 4; needed <= cap(r.text.bytes) {
+		return nil
+	}
+	size := 4 * needed
+	if whole := (dictionary + 1 + maxChunkText) * 5 / 4; size > min(jumpFrom, whole) {
+		size = max(whole, needed)
+	}
+	size = max(size, len(r.text.bytes))
+	if err := r.reserve(size); err != nil {
+		return err
+	}
+	r.text.bytes = append(make([]byte, 0, size), r.text.bytes...)
+	return nil
 }
 
 // MaxBlock is the most packed bytes that [Blocks] holds. It takes eight times as much text.
@@ -63,6 +112,7 @@ type Block struct {
 	// Size is that of its text.
 	Size int
 
+	check  check
 	chunks []chunk
 	data   [][]byte
 	with   *unpacker
@@ -74,12 +124,16 @@ func Blocks(file io.Reader) iter.Seq2[*Block, error] {
 		f, b := newContainer(file), &Block{with: new(unpacker)}
 		for {
 			c, data, err := f.nextPlain()
+			if f.filter != noFilter {
+				err = ErrFilter
+			}
 			if err != nil && !errors.Is(err, io.EOF) {
 				yield(nil, err)
 				return
 			}
 			if len(c.framing) > 0 && b.Size > 0 {
-				if !yield(b, nil) {
+				b.check = *f.ended
+				if b.Packed = append(b.Packed, b.check.sum...); !yield(b, nil) {
 					return
 				}
 				*b = Block{Packed: b.Packed[:0], with: b.with}
@@ -106,5 +160,9 @@ func (b *Block) Text() ([]byte, error) {
 			return nil, err
 		}
 	}
-	return b.with.text.bytes, nil
+	sum := newHash(b.check.kind)
+	if sum != nil {
+		sum.Write(b.with.text.bytes)
+	}
+	return b.with.text.bytes, b.check.compare(sum)
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testindex"
 )
 
+func anyMemory(int) error { return nil }
+
 func textOfBlocks(file []byte) (text []byte, _ error) {
 	for block, err := range Blocks(bytes.NewReader(file)) {
 		var more []byte
@@ -36,7 +38,7 @@ func TestTheStockCompressorsFilesAreUnpacked(t *testing.T) {
 			if name == "a filter" {
 				want, wantErr = nil, ErrFilter
 			}
-			if got, err := io.ReadAll(NewReader(bytes.NewReader(file))); !errors.Is(err, wantErr) || !bytes.Equal(got, want) {
+			if got, err := io.ReadAll(NewReader(bytes.NewReader(file), anyMemory)); !errors.Is(err, wantErr) || (err == nil && !bytes.Equal(got, want)) {
 				t.Errorf("got %d bytes of %d: %v", len(got), len(want), err)
 			}
 			if got, err := textOfBlocks(file); !errors.Is(err, wantErr) || !bytes.Equal(got, want) {
@@ -53,8 +55,35 @@ func TestOnlyAWholeFileIsUnpacked(t *testing.T) {
 		wrong = append(wrong, file[:size])
 	}
 	for _, w := range wrong {
-		if _, err := io.ReadAll(NewReader(bytes.NewReader(w))); !errors.Is(err, ErrUnfit) {
+		if _, err := io.ReadAll(NewReader(bytes.NewReader(w), anyMemory)); !errors.Is(err, ErrUnfit) {
 			t.Errorf("%d bytes of %d gave %v", len(w), len(file), err)
+		}
+	}
+}
+
+func TestAWrongChecksumIsFound(t *testing.T) {
+	text := testindex.Noise(1, 300) // which is stored as it is
+	for _, kind := range []string{"crc32", "crc64", "sha256"} {
+		file := compress(t, text, "--check="+kind)
+		if _, err := io.ReadAll(NewReader(bytes.NewReader(file), anyMemory)); err != nil {
+			t.Errorf("%s: a sound file gave %v", kind, err)
+		}
+		file[100]++
+		_, err := io.ReadAll(NewReader(bytes.NewReader(file), anyMemory))
+		if _, blocksErr := textOfBlocks(file); !errors.Is(err, ErrUnfit) || !errors.Is(blocksErr, ErrUnfit) {
+			t.Errorf("%s: got %v, and by blocks %v", kind, err, blocksErr)
+		}
+	}
+}
+
+func TestOnlyATextThatItsFilterHasLeftAloneIsGiven(t *testing.T) {
+	words := append(testindex.Text(1, 30), "Description: 说明 里面"...) // whose characters begin as calls and jumps do
+	if got, err := io.ReadAll(NewReader(bytes.NewReader(compress(t, words, "--x86", "--lzma2")), anyMemory)); err != nil || !bytes.Equal(got, words) {
+		t.Errorf("UTF-8 gave %d bytes of %d: %v", len(got), len(words), err)
+	}
+	for filter, text := range map[string]string{"--x86": "a call: \xe8\x01\x00\x00\x00, and more", "--delta": "any text"} {
+		if _, err := io.ReadAll(NewReader(bytes.NewReader(compress(t, []byte(text), filter, "--lzma2")), anyMemory)); !errors.Is(err, ErrFilter) {
+			t.Errorf("%s gave %v", filter, err)
 		}
 	}
 }
@@ -73,11 +102,11 @@ func FuzzNewReader(f *testing.F) {
 	f.Add(slices.Concat(file, file))
 	f.Add(testindex.XZ(testindex.Noise(1, 300)))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		whole, err := io.ReadAll(io.LimitReader(NewReader(bytes.NewReader(file)), MaxBlock))
+		whole, err := io.ReadAll(io.LimitReader(NewReader(bytes.NewReader(file), anyMemory), MaxBlock))
 		if len(whole) == MaxBlock {
 			return
 		}
-		if inBlocks, blocksErr := textOfBlocks(file); (err == nil) != (blocksErr == nil) || (err == nil && !bytes.Equal(whole, inBlocks)) {
+		if inBlocks, blocksErr := textOfBlocks(file); !errors.Is(blocksErr, ErrFilter) && ((err == nil) != (blocksErr == nil) || (err == nil && !bytes.Equal(whole, inBlocks))) {
 			t.Fatalf("got %d bytes and %v, but by blocks %d and %v", len(whole), err, len(inBlocks), blocksErr)
 		}
 	})
@@ -92,7 +121,7 @@ func FuzzAnotherEncoder(f *testing.F) {
 		if _, err := w.Write(text); errors.Join(err, w.Close()) != nil {
 			return
 		}
-		if got, err := io.ReadAll(NewReader(&file)); err != nil || !bytes.Equal(got, text) {
+		if got, err := io.ReadAll(NewReader(&file, anyMemory)); err != nil || !bytes.Equal(got, text) {
 			t.Fatalf("got %d bytes of %d: %v", len(got), len(text), err)
 		}
 	})

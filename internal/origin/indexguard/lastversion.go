@@ -1,0 +1,133 @@
+package indexguard
+
+import (
+	"path"
+	"slices"
+
+	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/manifest"
+)
+
+// A lastVersion is what matters to a new index of those that it replaces.
+type lastVersion struct {
+	// namesFiles says that they do, and hasPool that the first tree has a folder for some of those.
+	namesFiles, hasPool bool
+	// base is where a flat repository's clients have been sent, if that is known.
+	base string
+	// records has those that give no SHA-256, at least.
+	records indexfile.Subset
+	// listing is for a Release.
+	listing listing
+}
+
+// recall takes a last version that the store lacks for one that named nothing, so that it can be replaced.
+func (c *check) recall() (last lastVersion, err error) {
+	if c.index.format == indexfile.Release {
+		last.listing, err = c.previous.listingIn(path.Dir(c.index.entry))
+	} else if len(c.earlier) > 0 {
+		err = c.recallList(c.earlier[0], &last)
+	}
+	if isUnavailable(err) {
+		return lastVersion{}, nil
+	}
+	return last, err
+}
+
+func (c *check) recallList(earlier *index, last *lastVersion) error {
+	known, err := c.before.summarize(c.ctx, earlier)
+	if err != nil {
+		return err
+	}
+	last.namesFiles = len(known.First) > 0
+	if len(earlier.Bases) > 1 {
+		if last.base, err = c.previous.baseOf(earlier, known); !slices.Contains(c.index.Bases, last.base) {
+			last.base = ""
+		}
+	}
+	for _, pool := range known.Pools {
+		if err == nil && !last.hasPool {
+			last.hasPool, err = c.previous.hasPool(earlier.Bases, pool)
+		}
+	}
+	if err != nil || !known.HasOtherSums || earlier.Bases[0] != c.index.Bases[0] {
+		return err
+	}
+	return c.before.withList(c.ctx, earlier, nil, func(_ *summary, list *indexfile.List, _ *indexfile.Meter) error {
+		last.records = list.Except(nil)
+		return nil
+	})
+}
+
+// hasNoPool reports whether a list passes since none of the trees has a folder of its packages, which may be on another server.
+// It must be the first in its place, or replace one of the same kind. Only apt's and pacman's lists get the benefit
+// of that doubt. The other formats say so when their packages are elsewhere.
+func (c *check) hasNoPool(list *indexfile.List, last lastVersion) (bool, error) {
+	if format := c.index.format; format != indexfile.AptList && format != indexfile.Pacman {
+		return false, nil
+	}
+	if last.hasPool || (len(c.earlier) > 0 && !last.namesFiles) || (len(c.earlier) == 0 && c.Delayed) {
+		return false, nil
+	}
+	trees := []*finder{c.now, c.previous}
+	if c.Base != nil {
+		trees = append(trees, view{c.before.Guard, c.before.Source, &catalog{root: *c.Base}}.finder(c.ctx))
+	}
+	first, absent := "", map[string]bool{}
+	for r := range list.Records() {
+		pool := indexfile.Pool(r.Name)
+		if first == "" {
+			first = r.Name
+		}
+		if absent[pool] {
+			continue
+		}
+		for _, f := range trees {
+			if found, err := f.hasPool(c.index.Bases, pool); found || err != nil {
+				return false, err
+			}
+		}
+		absent[pool] = len(absent) < maxPools
+		if !absent[pool] {
+			delete(absent, pool)
+		}
+	}
+	if first == "" {
+		return false, nil
+	}
+	c.excuses.add(&c.excuses.nearby, c.mark.path)
+	declared, err := c.exempt.Has(path.Join(c.index.Bases[0], first))
+	if err == nil && !declared && c.NoPool != nil {
+		c.NoPool(c.index.At)
+	}
+	return true, err
+}
+
+// hasPool counts even an empty folder or a dangling symlink. Where packages would lie beside their index, it looks for any.
+func (f *finder) hasPool(bases []string, pool string) (bool, error) {
+	beside := pool == "." || path.Base(pool) == ".."
+	for _, base := range bases {
+		dir, name := path.Join(base, pool), ""
+		if !beside {
+			dir, name = path.Dir(dir), path.Base(dir)
+		}
+		folder, err := f.follow(dir)
+		if err != nil {
+			return false, err
+		}
+		if folder.Kind != manifest.Dir {
+			continue
+		}
+		if !beside {
+			if entry, err := f.tree().Child(f.ctx, folder.Entry, name); entry.Kind != manifest.Absent || err != nil {
+				return true, err
+			}
+			continue
+		}
+		for entry, err := range f.tree().List(f.ctx, folder.Entry, "") {
+			if err != nil || (entry.Kind != manifest.Dir && !indexfile.IsMetadata(entry.Name)) {
+				return true, err
+			}
+		}
+	}
+	return false, nil
+}

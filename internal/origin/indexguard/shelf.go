@@ -1,0 +1,136 @@
+package indexguard
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/object"
+)
+
+const (
+	// shelfFormat ends each file's name. It must change with what a parser makes of any file, and with what has a mark.
+	shelfFormat = ".1"
+	marksFile   = "marks" + shelfFormat
+	// maxShelfBytes has room for over a thousand of Debian's lists.
+	maxShelfBytes = 1 << 30
+	// shelfGrace is how long a summary stays that the head has no use for, since a request or a stage may.
+	shelfGrace = time.Hour
+)
+
+// A shelf is a folder with what would take long to work out again after a restart. Each file is about
+// content with some hash, and has a checksum, so one that is old, lost or damaged costs only time.
+type shelf struct {
+	dir   string // or empty, for one that keeps nothing
+	bytes atomic.Int64
+}
+
+var errNoShelf = errors.New("there is no room for it")
+
+func (k content) fileName() string { return fmt.Sprintf("%s-%d%s", k.top, k.format, shelfFormat) }
+
+// put writes a value, and bytes that follow it.
+func (s *shelf) put(name string, value any, rest []byte) error {
+	var data bytes.Buffer
+	if err := gob.NewEncoder(&data).Encode(value); err != nil {
+		return err
+	}
+	data.Write(rest)
+	data.Write(binary.LittleEndian.AppendUint32(nil, checksum(name, data.Bytes())))
+	if s.dir == "" || s.bytes.Load() > maxShelfBytes {
+		return errNoShelf
+	}
+	s.bytes.Add(int64(data.Len()))
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(s.dir, "new")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data.Bytes())
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), filepath.Join(s.dir, name))
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // or tidy will
+	}
+	return err
+}
+
+func checksum(name string, data []byte) uint32 {
+	return crc32.Update(crc32.ChecksumIEEE([]byte(name)), crc32.IEEETable, data)
+}
+
+func (s *shelf) get(name string, value any) (rest []byte, found bool) {
+	if s.dir == "" {
+		return nil, false
+	}
+	data, err := os.ReadFile(filepath.Join(s.dir, name))
+	end := len(data) - crc32.Size
+	if err != nil || end < 0 || binary.LittleEndian.Uint32(data[end:]) != checksum(name, data[:end]) {
+		return nil, false
+	}
+	in := bytes.NewBuffer(data[:end])
+	err = gob.NewDecoder(in).Decode(value)
+	return in.Bytes(), err == nil
+}
+
+func (s *shelf) putSummary(key content, known *summary, names []byte) error {
+	return s.put(key.fileName(), known, names)
+}
+
+func (s *shelf) summary(key content) (_ *summary, names indexfile.Names, found bool) {
+	known := &summary{isShelved: true}
+	rest, found := s.get(key.fileName(), known)
+	names = make(indexfile.Names, len(rest)/8)
+	for i := range names {
+		names[i] = indexfile.Name(binary.LittleEndian.Uint64(rest[8*i:]))
+	}
+	return known, names, found
+}
+
+// size is 0 for a summary that it lacks.
+func (s *shelf) size(key content) int {
+	info, err := os.Stat(filepath.Join(s.dir, key.fileName()))
+	if err != nil {
+		return 0
+	}
+	return int(info.Size())
+}
+
+// savedMarks has the paths of a tree's marks, which spares a walk through all of it.
+type savedMarks struct {
+	Root  object.ID
+	Paths []string
+}
+
+// tidy deletes the files that are not among some names, and have had their time.
+func (s *shelf) tidy(keeps map[string]bool) error {
+	entries, err := os.ReadDir(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var total int64
+	for _, entry := range entries {
+		info, statErr := entry.Info()
+		switch {
+		case statErr != nil: // it has been renamed
+		case keeps[entry.Name()] || time.Since(info.ModTime()) < shelfGrace:
+			total += info.Size()
+		default:
+			err = errors.Join(err, os.Remove(filepath.Join(s.dir, entry.Name())))
+		}
+	}
+	s.bytes.Store(total)
+	return err
+}

@@ -1,0 +1,82 @@
+package indexguard
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/object"
+)
+
+// saveInterval keeps the saved tree among those that are retained.
+const saveInterval = 10 * time.Minute
+
+// warming is what [Guard.Warm] has done so far.
+type warming struct {
+	last    *catalog
+	saved   *catalog
+	savedAt time.Time
+}
+
+// Warm reads a tree's indexes, so that the next request need not, nor the first after a restart. Its calls may not overlap.
+func (g *Guard) Warm(ctx context.Context, source Source, root object.ID) error {
+	v, err := g.view(ctx, source, root)
+	if err == nil && v.damage != nil {
+		v, err = g.surveyAgain(ctx, source, root)
+	}
+	if err != nil {
+		return err
+	}
+	for path := range v.labelled(unread.of("")) {
+		for _, i := range v.mark(path).indexes {
+			var earlier []*index
+			if last := g.warming.last; last != nil && last.mark(path) != nil {
+				earlier = last.mark(path).indexes
+			}
+			_ = v.readAhead(ctx, i, earlier) // a request that needs it meets the same error
+		}
+	}
+	if v, err = g.view(ctx, source, root); err != nil {
+		return err
+	}
+	g.warming.last = v.catalog
+	return v.save(ctx)
+}
+
+// surveyAgain replaces what is known of the trees, once their damage has been repaired.
+func (g *Guard) surveyAgain(ctx context.Context, source Source, root object.ID) (view, error) {
+	v, err := g.survey(ctx, source, root)
+	if err == nil && v.damage == nil {
+		g.catalogs.clear()
+		g.latest.Store(v.catalog)
+	}
+	return v, err
+}
+
+// save shelves the tree's marks once more paths have changed than there are of those, so that its work too follows the changes.
+func (v view) save(ctx context.Context) error {
+	w := &v.warming
+	isDue := w.saved == nil || (w.saved.root != v.root && v.moved-w.saved.moved >= v.marks.Len()) || time.Since(w.savedAt) >= saveInterval
+	if isWhole := v.damage == nil; v.shelf.dir == "" || !isWhole || !isDue {
+		return nil
+	}
+	keeps := map[string]bool{marksFile: true}
+	for _, kind := range []labelKind{shelved, unread} {
+		for path := range v.labelled(kind.of("")) {
+			for _, i := range v.mark(path).indexes {
+				keeps[i.content().fileName()] = !v.isWithdrawn(ctx, i.file)
+			}
+		}
+	}
+	err := v.shelf.tidy(keeps)
+	if err == nil && (w.saved == nil || w.saved.root != v.root) {
+		saved := savedMarks{Root: v.root}
+		for m := range v.beneath("") {
+			saved.Paths = append(saved.Paths, m.path)
+		}
+		err = v.shelf.put(marksFile, saved, nil)
+	}
+	if err == nil {
+		w.saved, w.savedAt = v.catalog, time.Now()
+	}
+	return err
+}
