@@ -77,6 +77,7 @@ func TestTheIndexerFollowsWhatHappensBetweenRuns(t *testing.T) {
 
 	s.sh("sh build ph 1")
 	const forced = "[ $n != 1 ] || slipway publish --delete debian/pool/main/p/pf --allow-missing --base $(slipway pin --origin) >&2"
-	s.sh("%ssh indexer; sh build pi 1; sh indexer", s.intercept("reprepro", forced))
-	s.wantIndexed("pa_1 pe_1 pg_1 ph_1 pi_1")
+	s.wantExit(3, "pf_1_all.deb", s.intercept("reprepro", forced)+"sh indexer")
+	s.sh("sh indexer")
+	s.wantIndexed("pa_1 pe_1 pg_1 ph_1")
 }

@@ -35,7 +35,7 @@ type filesWithout struct {
 	absent map[object.ID]bool
 }
 
-var errNotUploaded = fail.As(fail.ErrNotFound, "a dry run uploads nothing")
+var errNotUploaded = fail.As(fail.ErrNotFound, "the dry run has not uploaded it")
 
 func (f filesWithout) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
 	if f.absent[id] {

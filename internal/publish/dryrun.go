@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -47,10 +48,20 @@ const maxDates = 10_000
 // A dryRunSink feeds an [estimate].
 type dryRunSink struct {
 	manifest.Sink
-	dates *indexDates
+	// indexes uploads the files that the origin must read to judge the request. No version has them, so no reader gets them.
+	indexes manifest.Sink
+	dates   *indexDates
 }
 
-// indexDates are those that the origin would read from a dry run's files, which aren't uploaded.
+// forFile returns the sink for one file. A stage's indexes are judged only when it lands.
+func (s dryRunSink) forFile(path, stage string) manifest.Sink {
+	if stage != "" || !indexfile.MayBeRead(path) {
+		return s.Sink
+	}
+	return manifest.PutFunc(func(o object.Object) error { return cmp.Or(s.Put(o), s.indexes.Put(o)) })
+}
+
+// indexDates are those that the origin would read from a dry run's files, to which a symlink may give an index's name.
 type indexDates struct {
 	mu     sync.Mutex
 	bySum  map[object.ID]control.IndexDate

@@ -285,13 +285,14 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 		if p.Request.DryRun {
 			dates := newIndexDates()
 			d.request.Intent.Dates = dates.bySum
+			indexes := p.newUploader(ctx, attempt, work, begin)
 			var counting *uploader
 			d.estimate, counting = p.newEstimate(ctx, work, begin)
-			d.newSink = func() manifest.Sink { return dryRunSink{counting.newBatcher(), dates} }
+			d.newSink = func() manifest.Sink { return dryRunSink{counting.newBatcher(), indexes.newBatcher(), dates} }
 			if err := p.fill(ctx, from, d, begin); err != nil {
 				return err
 			}
-			return counting.flush()
+			return cmp.Or(counting.flush(), indexes.flush())
 		}
 		save := func() error {
 			ticket, err := begin()

@@ -33,7 +33,7 @@ func (p *Publisher) build(path string, content io.Reader, sink manifest.Sink) (m
 		return buildPublic(path, content, sink)
 	}
 	if s, dryRun := sink.(dryRunSink); dryRun {
-		return s.dates.note(build, s.Sink)
+		return s.dates.note(build, s.forFile(path, p.Request.Stage))
 	}
 	return build(sink)
 }

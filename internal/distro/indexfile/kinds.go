@@ -88,6 +88,12 @@ func FormatOf(name string) Format {
 // HasIndexName reports whether a file would be an index in the right folder, to which a symlink may lead.
 func HasIndexName(name string) bool { return formatOfName(path.Base(name)) != None }
 
+// MayBeRead reports whether the check of indexes may read a file, as far as its own name shows.
+func MayBeRead(name string) bool {
+	base := path.Base(name)
+	return HasIndexName(base) || base == PartialFile || strings.Contains(base, "primary.xml") || strings.Contains(base, "primary.sqlite")
+}
+
 func formatOfName(base string) Format {
 	switch base {
 	case "Release", "InRelease":
