@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -288,5 +289,24 @@ func TestADamagedFolderHoldsUpOnlyTheDeletionOfPackages(t *testing.T) {
 	}
 	if _, isFault := errors.AsType[Fault](m.check(t, guard, root, deleted)); !isFault {
 		t.Error("the repaired index was passed over")
+	}
+}
+
+func TestAStaleRPMDatabaseIsJudged(t *testing.T) {
+	m := newMemory()
+	root := m.set(t, object.ID{}, "repodata/1", m.file("<m/>"))
+	root = m.set(t, root, "repodata/2", m.file(string(testrepo.Must(os.ReadFile("../../distro/indexfile/testdata/rpm/primary.sqlite.gz")))))
+	for sum, isStale := range map[string]bool{"ab": false, "ac": true} { // the database was made from the first
+		repomd := fmt.Sprintf(`<repomd><data type="primary"><checksum type="sha256">%s</checksum><location href="repodata/1"/></data>`+
+			`<data type="primary_db"><location href="repodata/2"/></data></repomd>`, strings.Repeat(sum, 32))
+		step := testrepo.Must(New("").Compare(t.Context(), m.source(), root, m.set(t, root, "repodata/repomd.xml", m.file(repomd))))
+		judged := step.after.mark("repodata/repomd.xml").indexes
+		if last := judged[len(judged)-1]; (last.format == indexfile.PrimaryDatabase) != isStale {
+			t.Errorf("with the hash %s, the last index is %q", sum, last.At)
+		}
+	}
+	repomd := `<repomd><data type="primary"><location href="repodata/1"/></data><data type="primary_db"><location href="repodata/2"/></data></repomd>`
+	if err := m.check(t, New(""), root, m.set(t, root, "repodata/repomd.xml", m.file(repomd))); !strings.Contains(fmt.Sprint(err), `"repodata/2" names "p/0.rpm", which would be missing, and 298 more`) {
+		t.Errorf("got %v", err)
 	}
 }
