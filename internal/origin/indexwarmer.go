@@ -30,6 +30,7 @@ func (r *replica) keepIndexesWarm(ctx context.Context) {
 	delay.Every(ctx, warmInterval, func() {
 		if root, release, err := r.store.Acquire(r.head().Version); err == nil {
 			defer release()
+			r.noteUndated(root.Version)
 			_ = r.indexes.Warm(ctx, source, root.Tree) // a publish that needs them meets the same error
 		}
 	})

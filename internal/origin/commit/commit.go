@@ -86,6 +86,8 @@ type Store interface {
 	Withdrawn(file manifest.Entry) bool
 	// NeverFilled reports whether no version has had anything in a folder.
 	NeverFilled(ctx context.Context, dir string) (bool, error)
+	// Undated returns the trees of the retained versions whose suites' dates the origin may never have remembered, newest first.
+	Undated() []object.ID
 	// Indexes returns what the node remembers of package indexes.
 	Indexes() *indexguard.Guard
 }

@@ -24,6 +24,7 @@ type memory struct {
 	decoded map[object.ID]*manifest.Node
 	stamp   int64
 	loads   int
+	undated []object.ID
 	indexes *indexguard.Guard
 	mu      sync.Mutex // for loads and decoded, since indexes are checked in parallel
 }
@@ -39,6 +40,7 @@ func (m *memory) Close() error                                      { return nil
 func (m *memory) Withdrawn(manifest.Entry) bool                     { return false }
 func (m *memory) NeverFilled(context.Context, string) (bool, error) { return true, nil }
 
+func (m *memory) Undated() []object.ID       { return m.undated }
 func (m *memory) Indexes() *indexguard.Guard { return m.indexes }
 
 func (m *memory) Holds(file manifest.Entry) (bool, error) {

@@ -391,3 +391,57 @@ func TestARevertSearchesOnlyTextsThatTheGuardHasNotJudged(t *testing.T) {
 		}
 	}
 }
+
+func TestASuiteThatAnEarlierReleaseDeletedKeepsItsDate(t *testing.T) {
+	m := newMemory(t)
+	first := m.force(Head{}, "a= d/12/Release=OLD d/stable>12")
+	second := m.force(first, "d/12/Release=NEW")
+	head := m.force(second, "-d")
+	m.undated = []object.ID{head.Tree, second.Tree, first.Tree}
+	for send, want := range map[string]error{"d/12/InRelease=OLD": errOlderIndex, "d/stable/Release=OLD": errOlderIndex, "d/12/Release=NEW": nil, "d/13/Release=OLD": nil} {
+		if _, err := New(m, m.request(head, send, "base")).Apply(t.Context(), head, 10); !errors.Is(err, want) {
+			t.Errorf("%s gave %v", send, err)
+		}
+	}
+}
+
+func TestOneVersionMayBringAnyNumberOfSuites(t *testing.T) {
+	t.Parallel()
+	var suites strings.Builder
+	for i := range maxDates + 1 {
+		fmt.Fprintf(&suites, "d/%05d/Release=NEW ", i)
+	}
+	m := newMemory(t)
+	imported, err := New(m, m.request(Head{}, suites.String(), "")).Apply(t.Context(), Head{}, 10)
+	if m.check(err); len(imported.SuiteDates) != maxDates {
+		t.Fatalf("its entry has %d dates", len(imported.SuiteDates))
+	}
+	last := fmt.Sprintf("d/%05d/Release", maxDates)
+	_, err = New(m, m.request(imported.Next(), last+"=OLD", "base")).Apply(t.Context(), imported.Next(), 11)
+	wantRefusal(t, err, errOlderIndex, last)
+	deleted, err := New(m, m.request(imported.Next(), "-"+last, "base")).Apply(t.Context(), imported.Next(), 11)
+	m.check(err)
+	_, err = New(m, m.request(deleted.Next(), last+"=OLD", "base")).Apply(t.Context(), deleted.Next(), 12)
+	wantRefusal(t, err, errOlderIndex, last)
+}
+
+func TestADateIsReadAsAptReadsIt(t *testing.T) {
+	const signed = "-----BEGIN_PGP_SIGNED_MESSAGE-----,Hash:_SHA256,,Origin:_o,"
+	for earlier, want := range map[string]error{
+		"Date:_Mon,_04_January_2027_10:00:00_UTC":         errOlderIndex,
+		"Date:_Mon,_04_Jan_2027_10:00:00_+00:00":          errOlderIndex,
+		signed + "Date:_Mon,_04_Jan_2027_10:00:00_UTC":    errOlderIndex,
+		"Some_notes,,Date:_Mon,_04_Jan_2027_10:00:00_UTC": nil,
+	} {
+		m := newMemory(t)
+		head := m.force(Head{}, "Release=NEW")
+		request, changes := m.request(head, "", "base"), m.parse("Release=")
+		var err error
+		changes[0].New, err = manifest.BuildFile(strings.NewReader(strings.ReplaceAll(expand.Replace(earlier), "Mon\n", "Mon,")), m.Put)
+		m.check(err)
+		request.Changes = sequence(changes)
+		if _, err := New(m, request).Apply(t.Context(), head, 10); !errors.Is(err, want) {
+			t.Errorf("%s gave %v", earlier, err)
+		}
+	}
+}

@@ -19,7 +19,14 @@ type IndexDate struct {
 // releaseField matches the fields that tell a Release file from mail, a patch or a .changes file.
 var releaseField = regexp.MustCompile(`(?m)^(Suite:|Codename:|(MD5Sum|SHA1|SHA256|SHA512):[ \t]*\r?$)`)
 
-var dateField = regexp.MustCompile(`(?m)^Date:[ \t]*([^\r\n]+)`)
+// dateField matches a Date that only fields come before, after any header of a signature. Notes that are named Release have other text.
+var dateField = regexp.MustCompile(`\A(?:-----BEGIN PGP SIGNED MESSAGE-----\r?\n(?:[^\r\n]+\r?\n)*)?\s*(?:(?:[\w-]+:|[ \t#])[^\n]*\n)*?Date:[ \t]*([^\r\n]+)`)
+
+// apt goes by the start of a month's name, and takes any zone that begins with the number zero.
+var (
+	longMonth = regexp.MustCompile(`^(\w+, +\d+ +[A-Za-z]{3})[A-Za-z]+`)
+	zeroZone  = regexp.MustCompile(` (?:Z|[+-]?0+(?::\d+)?)$`)
+)
 
 // ParseIndexDate reads a file's first chunk. It returns nil if that has no Date.
 func ParseIndexDate(text []byte) *IndexDate {
@@ -30,10 +37,7 @@ func ParseIndexDate(text []byte) *IndexDate {
 	if field == nil {
 		return nil
 	}
-	value := strings.TrimSpace(string(field[1]))
-	if utc, military := strings.CutSuffix(value, " Z"); military {
-		value = utc + " GMT"
-	}
+	value := zeroZone.ReplaceAllString(longMonth.ReplaceAllString(strings.TrimSpace(string(field[1])), "$1"), " GMT")
 	date, err := mail.ParseDate(value)
 	if err != nil { // apt reads HTTP's two older forms too
 		date, err = http.ParseTime(value)
