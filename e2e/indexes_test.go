@@ -48,12 +48,12 @@ func TestCheckIndexesReadsWhatTheRealToolsWrite(t *testing.T) {
 		"reprepro":          {[]string{"reprepro", "dpkg-source"}, runReprepro, "debian/pool/main/t/two/two_1_all.deb", "debian/dists/stable/main/binary-amd64/Packages.gz"},
 		"reprepro's source": {[]string{"reprepro", "dpkg-source"}, runReprepro, "debian/pool/main/s/src/src_1.tar.xz", "debian/dists/stable/main/source/Sources.gz"},
 		"apt-ftparchive": {[]string{"apt-ftparchive", "dpkg-source", "gpg", "gpgconf"}, makeDebs + `mkdir -p tree/pool tree/dists/s/main/binary-all; cp *.deb tree/pool; cd tree
-apt-ftparchive packages pool | xz > dists/s/main/binary-all/Packages.xz
+plain=dists/s/main/binary-all/Packages; apt-ftparchive packages pool > $plain; xz -k $plain
 export GNUPGHOME=$(mktemp -d); trap 'gpgconf --kill all; rm -r $GNUPGHOME' EXIT
 gpg --batch --passphrase '' --quick-generate-key m@example.org ed25519
-apt-ftparchive release dists/s | gpg --clearsign > dists/s/InRelease`, "pool/two_1_all.deb", "dists/s/main/binary-all/Packages.xz"},
+apt-ftparchive release dists/s | gpg --clearsign > dists/s/InRelease; rm $plain`, "pool/two_1_all.deb", "dists/s/main/binary-all/Packages.xz"},
 		"a flat repository": {[]string{"apt-ftparchive", "dpkg-source", "dpkg-scanpackages"}, makeDebs + `mkdir -p tree/flat; cp *.deb tree/flat; cd tree
-dpkg-scanpackages flat | gzip > flat/Packages.gz; apt-ftparchive release flat > flat/Release`, "flat/two_1_all.deb", "flat/Packages.gz"},
+dpkg-scanpackages flat > flat/Packages; gzip -k flat/Packages; apt-ftparchive release flat > flat/Release; rm flat/Packages`, "flat/two_1_all.deb", "flat/Packages.gz"},
 		"createrepo_c": {[]string{"rpmbuild", "createrepo_c"}, makeRPMs + "createrepo_c tree/os", "os/Packages/noarch/two-1-1.noarch.rpm", "os/repodata/*primary.xml.*"},
 		"createrepo_c with xz and SHA-512": {[]string{"rpmbuild", "createrepo_c"}, makeRPMs + "createrepo_c -s sha512 --general-compress-type xz tree/os",
 			"os/Packages/noarch/two-1-1.noarch.rpm", "os/repodata/repomd.xml"},
