@@ -11,7 +11,7 @@ import (
 func TestEveryIndexThatIsParsedIsRewrittenAndSoIsItsSignature(t *testing.T) {
 	parsed := 0
 	for _, stem := range []string{"InRelease", "Release", "Packages", "Sources", "repodata/repomd.xml", "repodata.json", "current_repodata.json", "el-9.db", "el-9.files.tar"} {
-		for _, extension := range slices.Concat([]string{""}, Compressions, unreadCompressions) {
+		for _, extension := range slices.Concat([]string{""}, compressions, unreadCompressions) {
 			name := "r/" + stem + extension
 			format := FormatOf(name)
 			if format == None {
