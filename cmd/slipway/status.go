@@ -215,7 +215,7 @@ func mirrorState(m fleet.MirrorView, head uint64) string {
 		return "never checked in"
 	case !m.Alive:
 		return "silent for " + m.Seen.Round(time.Second).String()
-	case m.Withheld && m.Cache:
+	case m.Withheld && m.Cache && head > 0:
 		return "can't fetch"
 	case m.Withheld:
 		return "offers no version"

@@ -14,12 +14,8 @@ import (
 // A version is dated when its entry is proposed. That is wrong if the entry commits late, and
 // vague while the clocks disagree, so the leader corrects such dates in a further entry.
 
-const (
-	// lateCommit is over a second, since dates are rounded down.
-	lateCommit = 2 * time.Second
-	// maxCommits bounds those that await a majority of clocks.
-	maxCommits = 1024
-)
+// maxCommits bounds those that await a majority of clocks.
+const maxCommits = 1024
 
 // A commitTime is when this node applied the entry that made a version.
 type commitTime struct {
@@ -65,7 +61,7 @@ func (g *gateway) keepCorrectingDates(ctx context.Context, elected time.Time) {
 		}
 		for _, c := range g.replica.commits.take() {
 			committed := now.Add(-time.Since(c.applied))
-			late := committed.Sub(c.dated) >= lateCommit
+			late := committed.Sub(c.dated) >= checkpoint.LateCommit
 			switch {
 			case c.applied.After(elected) && (late || c.slack > 0):
 				dates = append(dates, checkpoint.Date{Version: c.version, Unix: committed.Unix()})

@@ -2,9 +2,16 @@ package checkpoint
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/trust"
 )
+
+// LateCommit is how long after the start of its date a version must be committed, or be dated anew. It is over a second, since dates are rounded down.
+const LateCommit = 2 * time.Second
+
+// SettledAt returns the time from which no new version keeps a date in some second.
+func SettledAt(second time.Time) time.Time { return time.Unix(second.Unix(), 0).Add(LateCommit) }
 
 // A Date is when a version was committed. That is usually its stamp, but stamps
 // run ahead of the clock in a burst, and fall behind it in a long publish.

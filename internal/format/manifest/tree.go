@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// maxSymlinks is how many symlinks one path may lead through, as on Linux.
-const maxSymlinks = 40
+// MaxSymlinks is how many symlinks one path may lead through, as on Linux.
+const MaxSymlinks = 40
 
 // Tree reads one file tree. The path "" is its root directory.
 type Tree struct {
@@ -171,7 +171,7 @@ func (t Tree) ResolveAvoiding(ctx context.Context, path string, hidden func(stri
 			entered++
 		case e.Target[0] == '/':
 			return "", Entry{}, &NoPathError{path, "leads outside the tree"}
-		case links == maxSymlinks:
+		case links == MaxSymlinks:
 			return "", Entry{}, &NoPathError{path, "too many levels of symbolic links"}
 		default:
 			if more {

@@ -41,7 +41,9 @@ func (c *Cache) follow(ctx context.Context, informed func()) {
 		c.objects.yieldRoom()
 		source, err := c.refresh(ctx, heard)
 		informed()
-		if ctx.Err() == nil {
+		if c.reader.OriginIsEmpty(err) {
+			c.followProblem.Store(nil)
+		} else if ctx.Err() == nil {
 			c.report(&c.followProblem, "No source is answering, so only what is cached can be read, and takedowns may be missed", err)
 		}
 		next := time.Now().Add(leastPause)

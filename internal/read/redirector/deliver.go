@@ -1,7 +1,9 @@
 package redirector
 
 import (
+	"context"
 	"encoding/base64"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -17,10 +19,17 @@ import (
 	"github.com/harborline/slipway/internal/read/writeonce"
 	"github.com/harborline/slipway/internal/serve"
 	"github.com/harborline/slipway/internal/serve/conns"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
-// stickFor is how long a client's packages go to one mirror, so that it needs one connection.
-const stickFor = time.Hour
+const (
+	// stickFor is how long a client's packages go to one mirror, so that it needs one connection.
+	stickFor = time.Hour
+	// checkpointWait is how long a resume waits for its version's checkpoint, which a peer's floor may have overtaken.
+	checkpointWait = 3 * time.Second
+)
+
+var errOldCheckpoint = errors.New("the checkpoint that shows whether this file may be resumed has yet to arrive")
 
 // revalidate keeps an index out of caches. With no-cache alone, micromamba keeps its old one.
 var revalidate = []string{"no-cache, max-age=0"}
@@ -60,10 +69,12 @@ func (d *deliverer) deliver(r *request, from source) error {
 		return d.sendMetalink(r, from)
 	}
 	blind := serve.ResumesBlindly(r.Request) && !r.checksHash()
-	lasting := (blind || r.mayResumeElsewhere() || r.fromCDN()) && d.isLasting(r, from)
-	if blind && !lasting {
-		return refuseResume(r)
+	if blind {
+		if err := d.checkResume(r, from); err != nil {
+			return err
+		}
 	}
+	lasting := blind || (r.mayResumeElsewhere() || r.fromCDN()) && d.isLasting(r, from)
 	if !r.isDownload() || r.mayResumeElsewhere() && !lasting || r.fromCDN() && lasting {
 		return d.send(r, from, lasting || from.pinned)
 	}
@@ -80,12 +91,18 @@ func (d *deliverer) deliver(r *request, from source) error {
 
 // isLasting reports whether a request's URL never gives other bytes. If that can't be shown now, it doesn't.
 func (d *deliverer) isLasting(r *request, from source) bool {
+	lasting, _ := d.proveLasting(r, from)
+	return lasting
+}
+
+// proveLasting is isLasting with an error for what can't be told now.
+func (d *deliverer) proveLasting(r *request, from source) (bool, error) {
 	if from.pinned || r.kind == filename.HashedIndex {
-		return true
+		return true, nil
 	}
 	signed := d.server.Board.State().Checkpoint
 	if signed.Signed().Version < from.root.Version {
-		return false
+		return false, errOldCheckpoint
 	}
 	patterns := d.patterns.Load()
 	if patterns == nil || patterns.checkpoint != signed || patterns.version != from.root.Version {
@@ -93,11 +110,24 @@ func (d *deliverer) isLasting(r *request, from source) bool {
 		patterns.Patterns, _ = writeonce.InForce(signed.Immutable(), from.root.Version) // the origin has checked them
 		d.patterns.Store(patterns)
 	}
-	holds, _ := patterns.Holds(r.Context(), d.server.Tree(from.root), signed, r.path)
-	return holds
+	return patterns.Holds(r.Context(), d.server.Tree(from.root), signed, r.path)
 }
 
-func refuseResume(r *request) error {
+// checkResume refuses a blind resume that could mix two files. If that can't be told now, the client should try again.
+func (d *deliverer) checkResume(r *request, from source) error {
+	lasting, err := d.proveLasting(r, from)
+	if errors.Is(err, errOldCheckpoint) {
+		ctx, cancel := context.WithTimeout(r.Context(), checkpointWait)
+		defer cancel()
+		_, _ = d.server.Board.Wait(ctx, func(s *bulletin.State) bool { return s.Checkpoint.Signed().Version >= from.root.Version }) // the next try tells
+		lasting, err = d.proveLasting(r, from)
+	}
+	if err != nil {
+		return serve.Unavailable(err)
+	}
+	if lasting {
+		return nil
+	}
 	status := http.StatusPreconditionFailed
 	if r.isWget2() {
 		status = http.StatusNotFound // after any other 4xx it exits 0, and the partial file passes for whole

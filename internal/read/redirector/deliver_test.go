@@ -1,6 +1,7 @@
 package redirector
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -82,5 +83,33 @@ func TestIndexesOutlastAnOriginThatDiesAheadOfTheMirrors(t *testing.T) {
 			s.wantStatus(http.StatusFound, "/pool/lib_1.deb", as(1)...)
 			s.start()
 		}
+	})
+}
+
+func TestAClientIsSentOnlyToAnAddressLikeItsOwn(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.wantStatus(http.StatusFound, "/pool/app_1.deb", "X-Forwarded-For", "192.0.2.7")
+		s.wantStatus(http.StatusFound, "/pool/app_1.deb", "X-Forwarded-For", "::ffff:192.0.2.8")
+		s.wantBody("app 1", "/pool/app_1.deb", "X-Forwarded-For", "2001:db8::7")
+	})
+}
+
+func TestAResumeWaitsForItsVersionsCheckpoint(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.wantStatus(http.StatusServiceUnavailable, "/iso/x.iso", "Range", "bytes=1-")
+		for _, server := range s.servers() { // so that it asks again soon
+			server.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+				ctx, cancel := context.WithTimeout(r.Context(), moment)
+				defer cancel()
+				honest.ServeHTTP(w, r.WithContext(ctx))
+			})
+		}
+		settle()
+		time.AfterFunc(time.Second, func() { s.ShowImmutable("*.iso") })
+		s.wantStatus(http.StatusFound, "/iso/x.iso", "Range", "bytes=1-")
 	})
 }

@@ -4,232 +4,222 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
+	"hash/fnv"
+	"iter"
 	"path"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/harborline/slipway/internal/format/checkpoint"
-	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/cache"
-	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/serve"
 )
 
 const (
-	// historyWait is how long a request for a missing package waits for the history to be whole.
+	// historyWait is how long a request for a missing package waits for the history to be whole, and how long it searches that.
 	historyWait = 5 * time.Second
-	// maxRelinked is how many versions are searched only because a symlink changed after them.
-	maxRelinked = 8
+	// versionWait is how long a search waits for one version, which perhaps no live server has.
+	versionWait = time.Second
 )
 
 var errNoHistory = errors.New("an older version may have this file, and can't be searched now")
 
-// A history is the retained versions, with the names that each was the last to have. So a deleted package takes one lookup to find,
-// and a name that never existed none. It costs 8 bytes for each deleted file.
+// A history is the retained versions, with the paths that each was the last to have. So a deleted package takes one lookup to find,
+// and a name that never existed none. It costs 8 bytes for each deleted file. See journal/redirector-history.md.
 type history struct {
 	cache     *cache.Cache
 	server    *serve.Server
 	manifests *cache.Manifests
 	offer     *offer
-	seed      maphash.Seed
+	file      string
 	past      atomic.Pointer[past]
+	// behindSince is when it last ceased to be whole, or nil.
+	behindSince atomic.Pointer[time.Time]
 }
 
-// past never changes.
+// past never changes, nor does anything that it points to.
 type past struct {
-	versions []retained // newest first
-	// through is the version up to which nothing is missing, or 0.
-	through  uint64
+	versions []*retained // newest first
+	progress
 	replaced chan struct{}
+}
+
+// progress says how far a history can be relied on.
+type progress struct {
+	// No retained version up to Listed is missing, and all up to Compared have been compared.
+	Listed, Compared uint64
+	// KeySeq is that of the key list under which the roots were last checked.
+	KeySeq uint64
 }
 
 type retained struct {
 	root trust.SignedRoot
-	// next is the tree with which it has been compared, if compared is set.
-	next     object.ID
-	compared bool
-	// lost has the hashes of the last names of the versioned files that next lacks, sorted.
-	lost []uint64
-	// relinked says that another symlink changed too, which can take any path away.
-	relinked bool
-	// expired says that no server has it any more, so an older version is compared with a newer one.
-	expired bool
+	comparison
+	// failed says that a comparison has been tried in vain, so a search must look for itself.
+	failed bool
 }
 
-func newHistory(c *cache.Cache, server *serve.Server, manifests *cache.Manifests, offer *offer) *history {
-	h := &history{cache: c, server: server, manifests: manifests, offer: offer, seed: maphash.MakeSeed()}
-	h.past.Store(&past{replaced: make(chan struct{})})
-	return h
+// A comparison is of a version with the next that is retained.
+type comparison struct {
+	// Next is the root of that one, or zero.
+	Next object.ID
+	// Lost has the keys of the versioned files and the symlinks that it lacks or has changed, sorted.
+	Lost []uint64
 }
 
-func (h *history) newestFirst() []retained { return h.past.Load().versions }
-
-// roots returns those of the retained versions, newest first.
-func (h *history) roots() (roots []trust.SignedRoot) {
-	for _, v := range h.newestFirst() {
-		roots = append(roots, v.root)
-	}
-	return roots
+func pathKey(file string) uint64 {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(file)) // never fails
+	return hash.Sum64()
 }
 
-// await returns once nothing is missing up to a version.
-func (h *history) await(ctx context.Context, version uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, historyWait)
-	defer cancel()
-	for p := h.past.Load(); p.through < version; p = h.past.Load() {
-		select {
-		case <-p.replaced:
-		case <-ctx.Done():
-			return serve.Unavailable(errNoHistory)
-		}
-	}
-	return nil
-}
-
-// find returns the newest version that is known to have lost the file at a path, or an absent entry.
-func (h *history) find(ctx context.Context, file string) (from source, _ error) {
-	name := maphash.String(h.seed, path.Base(file))
-	relinked := 0
-	for _, v := range h.newestFirst() {
-		if _, lost := slices.BinarySearch(v.lost, name); !lost {
-			if !v.relinked || relinked == maxRelinked {
-				continue
-			}
-			relinked++
-		}
-		root, err := h.offer.root(ctx, v.root.Version)
-		if errors.Is(err, errExpired) {
-			continue
-		}
-		if err == nil {
-			from.entry, err = h.manifests.Find(ctx, root, file)
-		}
-		if from.root = root; err != nil || from.entry.Kind == manifest.File {
-			return from, err
-		}
-	}
-	return source{}, nil
-}
-
-// run follows the offer until ctx ends.
-func (h *history) run(ctx context.Context) {
-	listed := false // every version below the newest that it has
-	h.offer.follow(ctx, func(root trust.SignedRoot) (whole bool) {
-		listed, whole = h.update(ctx, root, listed)
-		return whole
+func (c comparison) hasLostAny(keys []uint64) bool {
+	return slices.ContainsFunc(keys, func(key uint64) bool {
+		_, lost := slices.BinarySearch(c.Lost, key)
+		return lost
 	})
 }
 
-// update brings the history up to a version, and publishes each step.
-func (h *history) update(ctx context.Context, newest trust.SignedRoot, wasListed bool) (listed, whole bool) {
-	s := h.cache.Session()
-	if s == nil {
-		return false, false
-	}
-	versions, listed := h.list(ctx, newest, wasListed)
-	whole = listed
-	signed := h.server.Board.State().Checkpoint
-	next := &versions[0]
-	for i := 1; i < len(versions); i++ {
-		v := &versions[i]
-		switch {
-		case v.expired:
-		case isOver(v.root, versions[i-1].root, signed):
-			*v = retained{root: v.root}
-		case !v.compared || v.next != next.root.Tree:
-			if err := h.compare(ctx, s, v, next.root.Tree); err != nil {
-				h.noteExpiry(ctx, v)
-				h.noteExpiry(ctx, next)
-				whole = whole && v.expired
+func newHistory(c *cache.Cache, server *serve.Server, manifests *cache.Manifests, offer *offer, file string) *history {
+	h := &history{cache: c, server: server, manifests: manifests, offer: offer, file: file}
+	h.past.Store(readPast(file))
+	return h
+}
+
+// isLate reports whether the history has been incomplete for longer than a request waits.
+func (h *history) isLate() bool {
+	since := h.behindSince.Load()
+	return since != nil && time.Since(*since) > historyWait
+}
+
+// index returns where a version is, or would be.
+func (p *past) index(version uint64) (_ int, found bool) {
+	return slices.BinarySearchFunc(p.versions, version, func(v *retained, version uint64) int { return cmp.Compare(version, v.root.Version) })
+}
+
+// roots yields those from a version down.
+func (p *past) roots(newest uint64) iter.Seq2[trust.SignedRoot, error] {
+	return func(yield func(trust.SignedRoot, error) bool) {
+		first, _ := p.index(newest)
+		for _, v := range p.versions[first:] {
+			if !yield(v.root, nil) {
+				return
 			}
-			h.publish(versions, h.past.Load().through)
 		}
-		if !v.expired {
-			next = v
-		}
-	}
-	through := h.past.Load().through
-	if whole {
-		through = newest.Version
-	}
-	for i := len(versions) - 1; i > 0; i-- {
-		if v := versions[i].root; isOver(v, versions[i-1].root, signed) && !signed.Keeps(v.Version) {
-			versions = slices.Delete(versions, i, i+1)
-		}
-	}
-	h.publish(versions, through)
-	return listed, whole
-}
-
-func (h *history) noteExpiry(ctx context.Context, v *retained) {
-	if _, err := h.offer.root(ctx, v.root.Version); errors.Is(err, errExpired) {
-		*v = retained{root: v.root, expired: true}
 	}
 }
 
-func (h *history) publish(versions []retained, through uint64) {
-	close(h.past.Swap(&past{versions: slices.Clone(versions), through: through, replaced: make(chan struct{})}).replaced)
+// await returns the history once it is good enough.
+func (h *history) await(ctx context.Context, enough func(progress) bool) (*past, error) {
+	ctx, cancel := context.WithTimeout(ctx, historyWait)
+	defer cancel()
+	for {
+		p := h.past.Load()
+		if enough(p.progress) {
+			return p, nil
+		}
+		select {
+		case <-p.replaced:
+		case <-ctx.Done():
+			return nil, serve.Unavailable(errNoHistory)
+		}
+	}
 }
 
-// isOver reports whether a version is past the longest that holds can keep it. A tag may still, but gives no file to a URL without a version.
-func isOver(root, next trust.SignedRoot, signed *checkpoint.Checkpoint) bool {
-	superseded := signed.PublishedAt(next.Root)
-	for _, tag := range signed.TagsOf(root.Version) {
-		if tag.Until != 0 {
-			superseded = tag.Until
-		}
+// findBefore returns the newest retained version that has a file which another version lacks, or an absent entry if none has.
+func (h *history) findBefore(ctx context.Context, lacking trust.SignedRoot, file string) (source, error) {
+	if _, err := h.await(ctx, func(p progress) bool { return p.Compared >= lacking.Version }); err != nil {
+		return source{}, err
 	}
-	return time.Since(time.Unix(superseded+1, 0)) > 2*root.Retention
+	return h.findSoFar(ctx, lacking, file)
 }
 
-// list returns the known versions with a newer one, and any that the servers have between them. It reports whether it saw them all.
-func (h *history) list(ctx context.Context, newest trust.SignedRoot, wasListed bool) (versions []retained, listed bool) {
-	versions = slices.Clone(h.newestFirst())
-	add := func(root trust.SignedRoot) (known bool) {
-		i, known := slices.BinarySearchFunc(versions, root.Version, func(v retained, version uint64) int { return cmp.Compare(version, v.root.Version) })
-		if !known {
-			versions = slices.Insert(versions, i, retained{root: root})
+// findSoFar is findBefore in a history that may not be whole, so an absent entry proves nothing.
+//
+// It goes back through the versions, and looks only into one that has lost a step of the path.
+// If that can't be read, the next older one has the same file, unless it has lost a step too.
+func (h *history) findSoFar(ctx context.Context, lacking trust.SignedRoot, file string) (source, error) {
+	ctx, cancel := context.WithTimeout(ctx, historyWait)
+	defer cancel()
+	steps, unsearched := h.appendSteps(ctx, nil, lacking, file)
+	if unsearched != nil {
+		return source{}, unsearched
+	}
+	p := h.past.Load()
+	first, _ := p.index(lacking.Version - 1)
+	passedOver := false
+	for _, v := range p.versions[first:] {
+		lost := v.hasLostAny(steps)
+		if !lost && !v.failed && (!passedOver || v.Next.IsZero()) {
+			continue
 		}
-		return known
-	}
-	if add(newest) && wasListed || wasListed && newest.Parent == versions[1].root.ID() {
-		return versions, true
-	}
-	s, err := h.cache.Reader().At(ctx, newest.Version)
-	if err != nil {
-		return versions, false
-	}
-	defer s.Close()
-	for root, err := range s.Retained(ctx) {
-		if err != nil {
-			return versions, false
+		if lost && unsearched != nil || ctx.Err() != nil {
+			return source{}, serve.Unavailable(errNoHistory)
 		}
-		if add(root) && wasListed && root.Version < newest.Version {
+		entry, err := h.lookUp(ctx, v.root, file, &steps)
+		if err == nil && entry.Kind == manifest.File {
+			return source{root: v.root, entry: entry}, nil
+		}
+		if passedOver = err != nil; passedOver && !errors.Is(err, errExpired) {
+			unsearched = serve.Unavailable(errNoHistory)
+		}
+	}
+	return source{}, unsearched
+}
+
+// lookUp finds a path in a version, and adds its steps there. Only a version that is needed is named to the servers, since that holds it.
+func (h *history) lookUp(ctx context.Context, root trust.SignedRoot, file string, steps *[]uint64) (entry manifest.Entry, err error) {
+	brief, cancel := context.WithTimeout(ctx, 2*versionWait)
+	defer cancel()
+	if *steps, err = h.appendSteps(brief, *steps, root, file); err == nil {
+		entry, err = h.manifests.Find(brief, root, file)
+	}
+	if (err != nil || entry.Kind == manifest.File) && h.isGone(ctx, root) {
+		err = errExpired
+	}
+	return entry, err
+}
+
+// isGone reports whether a version is known to have expired, or been given up. One that the live servers have only skipped isn't gone.
+func (h *history) isGone(ctx context.Context, root trust.SignedRoot) bool {
+	ctx, cancel := context.WithTimeout(ctx, versionWait)
+	defer cancel()
+	opened, err := h.offer.root(ctx, root.Version)
+	if err == nil {
+		return opened.Root != root.Root
+	}
+	_, disowned := h.server.Board.Chain().OpenRoot(root.Note)
+	return errors.Is(err, errExpired) || disowned != nil
+}
+
+// appendSteps adds the keys of every folder and name on the way to a path in a version, as spelled before and after each symlink.
+func (h *history) appendSteps(ctx context.Context, steps []uint64, root trust.SignedRoot, file string) ([]uint64, error) {
+	ctx, tree := serve.ForVersion(ctx, root.Version), h.manifests.Tree(root)
+	for range manifest.MaxSymlinks + 1 {
+		here, step, onward := manifest.Entry{Kind: manifest.Dir, Tree: root.Tree}, "", ""
+		for name := range strings.SplitSeq(file, "/") {
+			step = manifest.Join(step, name)
+			if key := pathKey(step); !slices.Contains(steps, key) {
+				steps = append(steps, key)
+			}
+			if here.Kind != manifest.Dir {
+				continue
+			}
+			var err error
+			if here, err = tree.Child(ctx, here, name); err != nil {
+				return steps, err
+			}
+			if here.Kind == manifest.Symlink && !path.IsAbs(here.Target) {
+				onward = path.Join(path.Dir(step), here.Target, file[len(step):])
+			}
+		}
+		if file = onward; file == "" {
 			break
 		}
 	}
-	return versions, true
-}
-
-func (h *history) compare(ctx context.Context, s *session.Session, v *retained, next object.ID) error {
-	compared := retained{root: v.root, next: next, compared: true}
-	for change, err := range s.DiffTrees(ctx, v.root.Tree, next) {
-		switch {
-		case err != nil:
-			return err
-		case change.Old.Kind == manifest.Absent, change.Old.Kind == manifest.Dir:
-		case filename.IsVersioned(change.Path):
-			compared.lost = append(compared.lost, maphash.String(h.seed, path.Base(change.Path)))
-		case change.Old.Kind == manifest.Symlink:
-			compared.relinked = true
-		}
-	}
-	slices.Sort(compared.lost)
-	*v = compared
-	return nil
+	return steps, nil
 }

@@ -35,9 +35,10 @@ const (
 	longestPause = 500 * time.Millisecond
 )
 
-var errNoVersion = errors.New("no server has shown a version yet")
+var errNoVersion = errors.New("nothing has been published yet, or no server that has a version answers")
 
 // An offer is the version that a new visit gets. It is never below the floor for longer than it takes to open that.
+// Until somebody takes it, it is above the floor, and is withdrawn if the servers that have it fail.
 type offer struct {
 	server  *serve.Server
 	mirrors *pool.Pool
@@ -65,6 +66,23 @@ func newOffer(server *serve.Server, mirrors *pool.Pool, floor *peers.Floor, stoc
 }
 
 func (o *offer) version() uint64 { return o.current.Load().Version }
+
+// take raises the floor to the version on offer, for a reader who may be given that.
+func (o *offer) take() {
+	_ = o.floor.Raise(o.version()) // it has been reserved, and otherwise the reader gets the floor's
+}
+
+// canServe reports whether the live servers have a version, or all but the indexes that are in stock.
+func (o *offer) canServe(version uint64, live []pool.Holding) bool {
+	return highest(live) >= version || len(live) > 0 && o.stock.version.Load() == version
+}
+
+func highest(live []pool.Holding) (version uint64) {
+	for _, h := range live {
+		version = max(version, h.Root.Version)
+	}
+	return version
+}
 
 // await returns the version on offer, and waits a little for the first.
 func (o *offer) await(ctx context.Context) (*offered, error) {
@@ -126,7 +144,7 @@ func (o *offer) run(ctx context.Context) {
 	for began := time.Now(); delay.For(ctx, leastPause); {
 		live, complete := o.mirrors.Survey()
 		if complete || o.version() != 0 || time.Since(began) > hearAllFor {
-			o.report(ctx, o.advance(ctx, o.stock.allow(ctx, o.version(), o.choose(slices.Clone(live), time.Now()), live)))
+			o.report(ctx, o.moveTo(ctx, o.next(ctx, live)))
 		}
 		select {
 		case <-o.mirrors.News():
@@ -136,6 +154,16 @@ func (o *offer) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// next returns the version to offer, but for the floor.
+func (o *offer) next(ctx context.Context, live []pool.Holding) uint64 {
+	current := o.version()
+	allowed := o.stock.allow(ctx, current, max(o.choose(slices.Clone(live), time.Now()), o.floor.Version()), live)
+	if len(live) > 0 && !o.canServe(current, live) {
+		return highest(live)
+	}
+	return max(allowed, current)
 }
 
 // choose returns the highest version that a live server holds, and that has spread or has had its time to.
@@ -168,10 +196,10 @@ func (o *offer) choose(live []pool.Holding, now time.Time) uint64 {
 	return current
 }
 
-// advance offers a version, or the floor if that is higher.
-func (o *offer) advance(ctx context.Context, version uint64) error {
+// moveTo offers a version, or the floor if that is higher.
+func (o *offer) moveTo(ctx context.Context, version uint64) error {
 	version = max(version, o.floor.Version())
-	if version <= o.version() {
+	if version == o.version() {
 		return nil
 	}
 	root, err := o.root(ctx, version)
@@ -188,7 +216,7 @@ func (o *offer) advance(ctx context.Context, version uint64) error {
 			next.hidden = append(next.hidden, name)
 		}
 	}
-	if err := o.floor.Raise(version); err != nil {
+	if err := o.floor.Reserve(version); err != nil && version > o.version() {
 		return err
 	}
 	old := o.current.Swap(next)

@@ -3,6 +3,7 @@ package redirector
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -12,12 +13,14 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/session"
 	"github.com/harborline/slipway/internal/serve"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 const maxTimes = 4096
@@ -26,20 +29,33 @@ const maxTimes = 4096
 type pinnedHandler struct {
 	tree   *treeHandler
 	reader *session.Reader
-	// heads has the version of each Unix time that has been asked for.
-	heads *lru.Cache[int64, uint64]
+	// heads has the version of each time that has been asked for.
+	heads *lru.Cache[instant, uint64]
 	// asking keeps strangers from making work for the origin.
 	asking *semaphore.Weighted
 }
 
+// An instant is a Unix time in one epoch's history, since a recovery may give up the version that it had.
+type instant struct {
+	epoch uint64
+	unix  int64
+}
+
+func instantOf(newest trust.SignedRoot, at time.Time) instant {
+	return instant{trust.Epoch(newest.Version), at.Unix()}
+}
+
 func newPinnedHandler(tree *treeHandler, reader *session.Reader) *pinnedHandler {
-	heads, _ := lru.New[int64, uint64](maxTimes) // fails only for a size below 1
+	heads, _ := lru.New[instant, uint64](maxTimes) // fails only for a size below 1
 	return &pinnedHandler{tree: tree, reader: reader, heads: heads, asking: semaphore.NewWeighted(2)}
 }
 
 // byName answers /v/N/PATH and /v/TAG/PATH.
 func (p *pinnedHandler) byName(x serve.Exchange, rest string) error {
 	name, path, _ := strings.Cut(rest, "/")
+	if number, _ := strconv.ParseUint(name, 10, 64); (number == 0 || name[0] == '0') && checkpoint.CheckTagName(name) != nil {
+		return serve.Refusal(http.StatusNotFound, fmt.Sprintf("%.40q is neither a tag nor a number from 1 up; /-/latest gives the newest version", name))
+	}
 	return p.read(x, name, path)
 }
 
@@ -50,9 +66,14 @@ func (p *pinnedHandler) byTime(x serve.Exchange, rest string) error {
 	if err != nil {
 		return serve.Refusal(http.StatusBadRequest, err.Error())
 	}
-	version, known := p.heads.Get(at.Unix())
+	newest, err := p.tree.offer.await(x.Context())
+	if err != nil {
+		return err
+	}
+	asked := instantOf(newest.SignedRoot, at)
+	version, known := p.heads.Get(asked)
 	if !known {
-		version, err = p.headAt(x.Context(), at)
+		version, err = p.headAt(x.Context(), newest.SignedRoot, at)
 	}
 	switch {
 	case errors.Is(err, fail.ErrExpired):
@@ -62,7 +83,7 @@ func (p *pinnedHandler) byTime(x serve.Exchange, rest string) error {
 	case err != nil:
 		return serve.Unavailable(err)
 	}
-	p.heads.Add(at.Unix(), version)
+	p.heads.Add(asked, version)
 	return p.read(x, strconv.FormatUint(version, 10), path)
 }
 
@@ -83,41 +104,43 @@ func (p *pinnedHandler) read(x serve.Exchange, name, path string) error {
 	return p.tree.files.deliver(r, source{root: root, entry: entry, pinned: true})
 }
 
-// headAt returns the version that was the head at the end of a second. The origin is asked only if nothing here shows that second to be over.
-func (p *pinnedHandler) headAt(ctx context.Context, at time.Time) (uint64, error) {
-	end := time.Unix(at.Unix()+1, 0)
-	if time.Until(end) > time.Second {
+// headAt returns the version that was the head at the end of a second. The origin is asked only if nothing here shows that second to be settled.
+func (p *pinnedHandler) headAt(ctx context.Context, newest trust.SignedRoot, at time.Time) (uint64, error) {
+	if time.Until(time.Unix(at.Unix(), 0)) > 0 {
 		return 0, fail.As(fail.ErrNotFound, "%s is still to come", at.UTC().Format(time.RFC3339))
-	}
-	newest, err := p.tree.offer.await(ctx)
-	if err != nil {
-		return 0, err
 	}
 	state := p.tree.server.Board.State()
 	date, known := state.Checkpoint.DateOf(newest.Root)
-	over := known && date.Unix > at.Unix() || state.Heartbeat.Version <= newest.Version && state.Heartbeat.Time.After(end)
-	if over && state.Checkpoint.Signed().Version >= newest.Version && p.tree.history.await(ctx, newest.Version) == nil {
-		if roots := p.tree.history.roots(); hasTagged(roots, state.Checkpoint) {
-			return session.HeadAmong(func(yield func(trust.SignedRoot, error) bool) {
-				for _, root := range roots {
-					if !yield(root, nil) {
-						return
-					}
-				}
-			}, state.Checkpoint, at)
+	settled := known && date.Unix > at.Unix() || state.Heartbeat.Version <= newest.Version && state.Heartbeat.Time.After(checkpoint.SettledAt(at))
+	if settled && state.Checkpoint.Signed().Version >= newest.Version {
+		if past := p.tree.history.past.Load(); past.hasAll(newest.Version, state) {
+			return session.HeadAmong(past.roots(newest.Version), state.Checkpoint, at)
 		}
 	}
+	if !p.tree.files.mirrors.OriginAnswers() {
+		return 0, errors.New("only the origin can tell which version that was, and it doesn't answer: name a version by its number")
+	}
+	ctx, cancel := context.WithTimeout(ctx, missTimeout)
+	defer cancel()
+	delay.For(ctx, time.Until(checkpoint.SettledAt(at))) // before its turn, which others need
 	if err := p.asking.Acquire(ctx, 1); err != nil {
 		return 0, err
 	}
 	defer p.asking.Release(1)
-	time.Sleep(time.Until(end))
-	return p.reader.HeadAt(ctx, at)
+	if version, known := p.heads.Get(instantOf(newest, at)); known { // as a build's other requests find
+		return version, nil
+	}
+	version, err := p.reader.HeadAt(ctx, at)
+	if err == nil {
+		p.heads.Add(instantOf(newest, at), version)
+	}
+	return version, err
 }
 
-// hasTagged reports whether some roots include those of all tags, which only the origin may hold.
-func hasTagged(roots []trust.SignedRoot, signed *checkpoint.Checkpoint) bool {
-	return !slices.ContainsFunc(signed.Tags(), func(tag checkpoint.Tag) bool {
-		return !tag.Deleted && tag.Number <= roots[0].Version && !slices.ContainsFunc(roots, func(root trust.SignedRoot) bool { return root.Version == tag.Number })
+// hasAll reports whether no version up to one is missing, or given up. Only the origin may hold the tagged ones.
+func (p *past) hasAll(newest uint64, state *bulletin.State) bool {
+	return p.Listed >= newest && p.KeySeq == state.Chain.Seq() && !slices.ContainsFunc(state.Checkpoint.Tags(), func(tag checkpoint.Tag) bool {
+		_, found := p.index(tag.Number)
+		return !tag.Deleted && tag.Number <= newest && !found
 	})
 }

@@ -7,7 +7,7 @@
 //	request.go                      what kind of client asks, and for what
 //	visiting.go                     the version of its visit
 //	deliver.go, retries.go          whether to redirect, serve or refuse
-//	offer.go, history.go            the newest version on offer; the older ones, and what they had
+//	offer.go, history*.go           the newest version on offer; the older ones, and what they had
 //	stock.go                        the indexes of a version that only the origin has
 //	visit, peers                    when a visit moves to a newer version; how several redirectors agree on that
 //	parts                           which popular files each cache is sent readers for
@@ -124,9 +124,9 @@ func Open(c Config) (_ *Redirector, err error) {
 		Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
 	})
 	r.offer = newOffer(r.server, r.mirrors, floor, newStock(r.cache, c.Logger), c.Logger)
-	r.history = newHistory(r.cache, r.server, r.manifests, r.offer)
+	r.history = newHistory(r.cache, r.server, r.manifests, r.offer, filepath.Join(dir, "history"))
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
-	status.server, status.offer, status.mirrors, status.group = r.server, r.offer, r.mirrors, r.group
+	status.server, status.offer, status.mirrors, status.group, status.history = r.server, r.offer, r.mirrors, r.group, r.history
 
 	files := &deliverer{server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(r.mirrors), httpsOnly: c.HTTPSOnly}
 	tree := &treeHandler{server: r.server, manifests: r.manifests, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}

@@ -402,9 +402,13 @@ func TestWithNoOriginATakedownCountsAsSoonAsAnyMirrorHasIt(t *testing.T) {
 func TestOnlyAWriteOncePathIsResumedBlindly(t *testing.T) {
 	resume := []string{"Range", "bytes=1-"}
 	simulate(t, func(s *site) {
+		s.ShowImmutable("*.deb")
 		s.start()
 		s.wantStatus(http.StatusPreconditionFailed, "/iso/x.iso", resume...)
 		s.wantBody("one", "/iso/x.iso", "User-Agent", wget)
+	})
+	simulate(t, func(s *site) {
+		s.start()
 		s.ShowImmutable("*.iso")
 		settle()
 		s.wantStatus(http.StatusFound, "/iso/x.iso", resume...)

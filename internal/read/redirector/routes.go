@@ -23,6 +23,7 @@ func (r *Redirector) route(tree *treeHandler, pinned *pinnedHandler, status *sta
 		get(wire.PathStatus, "status", uplink.Monitoring, status.status),
 		get("/healthz", "healthz", uplink.Monitoring, status.status),
 		get("/-/latest", "latest", uplink.Reading, tree.latest),
+		get("/-/downloads", "downloads", uplink.Reading, r.downloads.report),
 		get("/-/downloads/", "downloads", uplink.Reading, r.downloads.report),
 		get(peers.PathIdentity, "peer", uplink.Announcing, plain(r.group.ServeIdentity)),
 		{Path: peers.PathMessage, Name: "peer", Method: http.MethodPost, Class: uplink.Announcing, Handle: plain(r.group.ServeMessage)},

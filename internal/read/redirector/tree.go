@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"path"
 	"strings"
 	"time"
 
@@ -59,7 +60,11 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 		return err
 	}
 	isPackage := r.kind == filename.Package || r.kind == filename.PackageSignature
-	if r.kind != filename.HashedIndex && (!isPackage || !t.knowsItsBytes(r)) {
+	inVisit := r.kind != filename.HashedIndex && (!isPackage || !t.knowsItsBytes(r))
+	if inVisit || r.client != packageManager {
+		t.offer.take()
+	}
+	if inVisit {
 		return t.readInVisit(r)
 	}
 	from, err := t.findVersioned(ctx, r)
@@ -101,7 +106,7 @@ func (t *treeHandler) findInNewest(ctx context.Context, r *request) (source, err
 	if err != nil {
 		return source{}, serve.Unavailable(err)
 	}
-	return t.findIn(ctx, version, r)
+	return t.findIn(ctx, max(version, t.offer.version()), r)
 }
 
 // findVersioned finds a file that an index of any retained version may name. The peers are asked only if it is missing.
@@ -115,20 +120,42 @@ func (t *treeHandler) findVersioned(ctx context.Context, r *request) (source, er
 	if err != nil || from.entry.Kind != manifest.Absent {
 		return from, err
 	}
-	if old, err := t.history.find(ctx, r.path); err == nil && old.entry.Kind != manifest.Absent {
+	old, unsearched := t.history.findSoFar(ctx, from.root, r.path)
+	if old.entry.Kind != manifest.Absent {
 		return old, nil
 	}
 	if from, err = t.findInNewest(ctx, r); err != nil || from.entry.Kind != manifest.Absent {
 		return from, err
 	}
-	// pacman asks for a signature that may not exist, and takes any other answer than 404 for a fault.
-	if err := t.history.await(ctx, from.root.Version); err != nil && r.kind != filename.PackageSignature {
-		return source{}, err
+	if unsearched == nil {
+		old, unsearched = t.history.findBefore(ctx, from.root, r.path)
 	}
-	if old, err := t.history.find(ctx, r.path); err != nil || old.entry.Kind != manifest.Absent {
-		return old, err
+	switch {
+	case old.entry.Kind != manifest.Absent:
+		return old, nil
+	case unsearched != nil && !t.isUnsigned(ctx, from.root, r):
+		return source{}, unsearched
 	}
 	return from, nil
+}
+
+// isUnsigned reports whether a signature that can't be found is of a package that can. pacman asks for one that may not exist,
+// and takes any other answer than 404 for a fault.
+func (t *treeHandler) isUnsigned(ctx context.Context, newest trust.SignedRoot, r *request) bool {
+	if r.kind != filename.PackageSignature {
+		return false
+	}
+	file := strings.TrimSuffix(r.path, path.Ext(r.path))
+	from := source{root: newest}
+	var err error
+	if from.entry, err = t.manifests.Find(ctx, newest, file); err == nil && from.entry.Kind == manifest.Absent {
+		from, _ = t.history.findSoFar(ctx, newest, file)
+	}
+	if from.entry.Kind != manifest.File {
+		return false
+	}
+	signature, err := t.manifests.Find(ctx, from.root, r.path)
+	return err == nil && signature.Kind == manifest.Absent
 }
 
 // latest answers /-/latest with the version that a new visit would get.
@@ -136,6 +163,7 @@ func (t *treeHandler) latest(x serve.Exchange, _ string) error {
 	if _, err := t.offer.await(x.Context()); err != nil {
 		return err
 	}
+	t.offer.take()
 	version, err := t.group.Newest(x.Context())
 	if err != nil {
 		return serve.Unavailable(err)

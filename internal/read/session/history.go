@@ -14,18 +14,45 @@ import (
 	"github.com/harborline/slipway/internal/read/session/hedge"
 )
 
-// rootsAtOnce is how many versions History asks for together.
-const rootsAtOnce = 32
+const (
+	// rootsAtOnce is how many versions History asks for together.
+	rootsAtOnce = 32
+	// mirrorsAsked is how many are asked about each, since most of the range may be expired.
+	mirrorsAsked = 2
+)
 
 // History yields the session's root and then the earlier ones that its servers
 // hold, newest first. It crosses the gaps that recoveries, holds and skips leave.
 func (s *Session) History(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
-	return historyWalk{Session: s}.all(ctx)
+	return func(yield func(trust.SignedRoot, error) bool) {
+		if !yield(s.root, nil) {
+			return
+		}
+		for root, err := range (historyWalk{Session: s}).between(ctx, 0, s.root.Version, func(uint64) bool { return false }) {
+			if !yield(root, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
-// Retained is History that needs no origin: if that is down, it takes a mirror's word that a version has expired.
-func (s *Session) Retained(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
-	return historyWalk{Session: s, believesMirrors: true}.all(ctx)
+// Retained yields the roots that are held between two versions, newest first, but for those that the caller knows.
+// It needs no origin. While that is down it takes a mirror's word that a version has expired,
+// and for one that the mirrors only lack it yields an error, and goes on.
+func (s *Session) Retained(ctx context.Context, after, before uint64, known func(version uint64) bool) iter.Seq2[trust.SignedRoot, error] {
+	return historyWalk{Session: s, believesMirrors: true}.between(ctx, after, before, known)
+}
+
+// Expired returns a test of whether the origin and the nearest mirrors have all let a version go. It may miss a few among
+// those that they keep. Unlike asking for a version, it extends no retention.
+func (s *Session) Expired(ctx context.Context) (func(version uint64) bool, error) {
+	servers := slices.Concat(s.servers.Origins, s.servers.Mirrors[:min(len(s.servers.Mirrors), mirrorsAsked)])
+	replies := hedge.Ask(ctx, [][]*wire.Client{servers}, askRange, func(versionRange) bool { return false }, 0)
+	if !slices.ContainsFunc(replies, func(r hedge.Reply[versionRange]) bool { return r.Value.oldest > 0 && s.servers.IsOrigin(r.From) }) {
+		return nil, fail.As(fail.ErrUnavailable, "no origin node says which versions it has")
+	}
+	held := rangesIn(replies)
+	return func(version uint64) bool { return held.highestFrom(version) != version }, nil
 }
 
 type historyWalk struct {
@@ -33,26 +60,25 @@ type historyWalk struct {
 	believesMirrors bool
 }
 
-func (s historyWalk) all(ctx context.Context) iter.Seq2[trust.SignedRoot, error] {
+func (s historyWalk) between(ctx context.Context, after, before uint64, known func(uint64) bool) iter.Seq2[trust.SignedRoot, error] {
 	return func(yield func(trust.SignedRoot, error) bool) {
-		if !yield(s.root, nil) {
-			return
-		}
 		keys := s.reader.state.chain().Latest()
 		var held versionRanges // nil until a whole batch has been asked for in vain
-		for next := keys.Before(s.root.Version); next > 0; {
+		for next := keys.Before(before); next > after; {
 			var versions []uint64
-			for ; len(versions) < rootsAtOnce && next > 0; next = held.highestFrom(keys.Before(next)) {
-				versions = append(versions, next)
+			for ; len(versions) < rootsAtOnce && next > after; next = held.highestFrom(keys.Before(next)) {
+				if !known(next) {
+					versions = append(versions, next)
+				}
 			}
 			found := false
 			for root, err := range s.earlierRoots(ctx, versions) {
-				found = true
-				if !yield(root, err) || err != nil {
+				found = found || err == nil
+				if !yield(root, err) || err != nil && ctx.Err() != nil {
 					return
 				}
 			}
-			if found || next == 0 || held != nil {
+			if found || next <= after || held != nil {
 				continue
 			}
 			var err error
@@ -77,7 +103,7 @@ func (s historyWalk) earlierRoots(ctx context.Context, versions []uint64) iter.S
 		}
 		asking.Wait()
 		for i, r := range replies {
-			if r.Err != nil {
+			if r.Err != nil && !s.believesMirrors { // whose caller goes on, and comes back
 				r.Value, r.Err = retry(ctx, s.reader, true, func(ctx context.Context) (trust.SignedRoot, error) { return s.earlierRoot(ctx, versions[i]) })
 			}
 			if (r.Err != nil || r.Value.Version != 0) && !yield(r.Value, r.Err) {
@@ -91,7 +117,7 @@ func (s historyWalk) earlierRoots(ctx context.Context, versions []uint64) iter.S
 func (s historyWalk) earlierRoot(ctx context.Context, version uint64) (trust.SignedRoot, error) {
 	set := s.servers
 	if !set.Named() {
-		set.Mirrors = set.Mirrors[:min(len(set.Mirrors), 2)] // most of the range may be expired
+		set.Mirrors = set.Mirrors[:min(len(set.Mirrors), mirrorsAsked)]
 		set.Spares = nil
 	}
 	root, _, err := hedge.First(ctx, set.Waves(), s.reader.askRoot(version))
@@ -153,30 +179,36 @@ func (all versionRanges) highestFrom(version uint64) (highest uint64) {
 }
 
 // versionRanges returns those of the named servers, or else of the origin.
-func (s historyWalk) versionRanges(ctx context.Context) (all versionRanges, _ error) {
+func (s historyWalk) versionRanges(ctx context.Context) (versionRanges, error) {
 	waves := [][]*wire.Client{s.servers.Origins}
 	if s.servers.Named() {
 		waves[0] = s.servers.Mirrors
 	} else if s.believesMirrors {
 		waves = append(waves, s.servers.Mirrors)
 	}
-	ask := func(ctx context.Context, c *wire.Client) (h versionRange, _ error) {
-		status, err := c.Status(ctx)
-		if err != nil {
-			return h, err
-		}
-		return versionRange{status.Oldest, c.Gaps(ctx)}, nil
+	replies := hedge.Ask(ctx, waves, askRange, hedge.AnyAnswer, hedge.Delay)
+	all := rangesIn(replies)
+	if all == nil || (s.servers.Named() && anyBusy(replies)) {
+		return nil, hedge.Refused(ctx, slices.DeleteFunc(replies, func(r hedge.Reply[versionRange]) bool { return r.Err == nil }))
 	}
-	replies := hedge.Ask(ctx, waves, ask, hedge.AnyAnswer, hedge.Delay)
+	return all, nil
+}
+
+func askRange(ctx context.Context, c *wire.Client) (versionRange, error) {
+	status, err := c.Status(ctx)
+	if err != nil {
+		return versionRange{}, err
+	}
+	return versionRange{status.Oldest, c.Gaps(ctx)}, nil
+}
+
+func rangesIn(replies []hedge.Reply[versionRange]) (all versionRanges) {
 	for _, r := range replies {
 		if r.Err == nil && r.Value.oldest > 0 {
 			all = append(all, r.Value)
 		}
 	}
-	if all == nil || (s.servers.Named() && anyBusy(replies)) {
-		return nil, hedge.Refused(ctx, slices.DeleteFunc(replies, func(r hedge.Reply[versionRange]) bool { return r.Err == nil }))
-	}
-	return all, nil
+	return all
 }
 
 // anyBusy reports whether a server is up, and asks to be tried again.

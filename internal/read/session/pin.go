@@ -124,16 +124,16 @@ func (r *Reader) PinOrigin(ctx context.Context) (*Session, error) {
 		}
 		learnt := slices.DeleteFunc(slices.Clone(origins), r.inRepoFile)
 		s, err := r.pin(ctx, set, hedge.Waves(slices.Concat(serverset.Without(origins, learnt), learnt), 1), originsHead, 0, nil)
-		if r.originIsEmpty(err) {
+		if r.OriginIsEmpty(err) {
 			return nil, ErrNothingPublished
 		}
 		return s, err
 	})
 }
 
-// originIsEmpty reports whether a pin of the head failed because a node confirmed with a quorum
-// that there is none. That word isn't signed, so a client that has seen a version doesn't take it.
-func (r *Reader) originIsEmpty(pinErr error) bool {
+// OriginIsEmpty reports whether a pin failed because a node said that there is no version, which for
+// a pin of the head it confirms with a quorum. That word isn't signed, so a client that has seen a version doesn't take it.
+func (r *Reader) OriginIsEmpty(pinErr error) bool {
 	said, _ := errors.AsType[hedge.Refusals](pinErr)
 	empty := func(reply hedge.Reply[struct{}]) bool {
 		return errors.Is(reply.Err, wire.ErrNoVersion) && r.inRepoFile(reply.From)

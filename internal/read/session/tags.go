@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -75,7 +76,11 @@ func (r *Reader) Checkpoint(ctx context.Context) (*checkpoint.Checkpoint, error)
 }
 
 // HeadAt returns the version that was the head at the end of a second, by the origin's clock.
+// It first waits, for a minute at most, until no version can be dated in that second and have yet to commit.
 func (r *Reader) HeadAt(ctx context.Context, at time.Time) (version uint64, _ error) {
+	if wait := time.Until(checkpoint.SettledAt(at)); wait <= time.Minute+checkpoint.LateCommit && !delay.For(ctx, wait) {
+		return 0, ctx.Err()
+	}
 	head, err := r.PinOrigin(ctx)
 	if err != nil {
 		return 0, err

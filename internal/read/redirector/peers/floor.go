@@ -11,11 +11,12 @@ import (
 	"github.com/harborline/slipway/internal/base/durable"
 )
 
-// A Floor is the highest version that a redirector knows to be on offer, here or at a peer. It is on disk before anybody is told it.
+// A Floor is the highest version that a reader may have been given, here or at a peer. The disk has one as high before anybody is told it.
 type Floor struct {
 	path    string
 	version atomic.Uint64
 	raising sync.Mutex
+	saved   uint64 // needs raising
 	raised  chan struct{}
 }
 
@@ -27,8 +28,8 @@ func OpenFloor(path string, fallback uint64) (*Floor, error) {
 	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err != nil {
-		saved = fallback
+	if f.saved = saved; err != nil {
+		f.saved, saved = 0, fallback
 	}
 	f.version.Store(saved)
 	return f, nil
@@ -40,6 +41,25 @@ func (f *Floor) Version() uint64 { return f.version.Load() }
 // Raised has a value after the floor has risen. It is for one receiver.
 func (f *Floor) Raised() <-chan struct{} { return f.raised }
 
+// Reserve lets the floor rise to a version with no write, though a restart then takes it to have. It replaces the last reservation.
+func (f *Floor) Reserve(version uint64) error {
+	f.raising.Lock()
+	defer f.raising.Unlock()
+	return f.save(max(version, f.Version()))
+}
+
+func (f *Floor) save(version uint64) error {
+	if version == f.saved {
+		return nil
+	}
+	f.saved = min(f.saved, version) // a write that fails may have taken effect
+	if err := errors.Join(durable.MkdirAll(filepath.Dir(f.path), 0o700), durable.WriteJSON(f.path, version)); err != nil {
+		return fmt.Errorf("save the version on offer: %w", err)
+	}
+	f.saved = version
+	return nil
+}
+
 // Raise makes the floor at least as high as a version.
 func (f *Floor) Raise(version uint64) error {
 	if version <= f.Version() {
@@ -50,8 +70,8 @@ func (f *Floor) Raise(version uint64) error {
 	if version <= f.Version() {
 		return nil
 	}
-	if err := errors.Join(durable.MkdirAll(filepath.Dir(f.path), 0o700), durable.WriteJSON(f.path, version)); err != nil {
-		return fmt.Errorf("save the version on offer: %w", err)
+	if err := f.save(max(version, f.saved)); err != nil {
+		return err
 	}
 	f.version.Store(version)
 	select {

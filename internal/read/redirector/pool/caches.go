@@ -122,7 +122,7 @@ func (s *search) chooseCache(ctx context.Context) (_ Holder, found bool) {
 	}
 	usable := func(url string) bool {
 		c := byURL[url]
-		return c != nil && c.willing.Load() && c.state.Load() != nil && s.Scheme.allows(c.Mirror) && c.Mirror != s.Avoid && !s.mayHaveRefused(c.Mirror)
+		return c != nil && c.willing.Load() && c.state.Load() != nil && s.suits(c.Mirror) && !s.mayHaveRefused(c.Mirror)
 	}
 	file := parts.File{Path: s.Path, Sum: s.File.Sum, Size: s.File.Size, Stamp: s.File.Stamp}
 	mirrors := s.members.Load().regions

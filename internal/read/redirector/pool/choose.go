@@ -62,6 +62,11 @@ const (
 
 func (s Scheme) allows(m *Mirror) bool { return s == AnyScheme || m.https == (s == HTTPS) }
 
+// suits reports whether the client can use a mirror.
+func (d *Download) suits(m *Mirror) bool {
+	return d.Scheme.allows(m) && m.isReachedFrom(d.Client) && m != d.Avoid
+}
+
 // A Holder is a mirror, and a version there that has a download.
 type Holder struct {
 	*Mirror
@@ -130,7 +135,7 @@ func (s *search) mayHaveRefused(m *Mirror) bool {
 func (s *search) versionOn(ctx context.Context, m *Mirror) uint64 {
 	state := m.state.Load()
 	switch {
-	case state == nil, state.takedowns < s.serial, !s.Scheme.allows(m), m == s.Avoid:
+	case state == nil, state.takedowns < s.serial, !s.suits(m):
 		return 0
 	case s.hasFile(ctx, state):
 		return state.root.Version

@@ -39,6 +39,7 @@ type Mirror struct {
 	returned atomic.Int64
 	asked    atomic.Bool // its first poll has ended
 	place    atomic.Pointer[place]
+	lacks    atomic.Int32 // a family
 	probes   prober
 	samples  sampler
 }
@@ -58,24 +59,8 @@ func (p *Pool) watch(name, url string) *Mirror {
 	ctx, stop := context.WithCancel(p.running)
 	m.stop = stop
 	p.work.Go(func() { m.poll(ctx) })
-	if p.GeoIP != nil {
-		p.work.Go(func() { m.locate(ctx) })
-	}
+	p.work.Go(func() { m.locate(ctx) })
 	return m
-}
-
-func (m *Mirror) locate(ctx context.Context) {
-	for wait := time.Duration(0); delay.For(ctx, wait); {
-		at, found := m.pool.GeoIP.locate(ctx, m.URL)
-		if !found {
-			wait = pollFor
-			continue
-		}
-		wait = resolveEvery
-		if *m.place.Swap(&at) != at {
-			signal(m.pool.relist)
-		}
-	}
 }
 
 // poll keeps the mirror's state current until ctx ends.

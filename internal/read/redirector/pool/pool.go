@@ -6,7 +6,7 @@
 //
 // Invariants:
 //   - A mirror is named only with a version in which the path has the very bytes asked for, by verified manifests,
-//     and the same time and signature if the client goes by those.
+//     and the same time and signature if the client goes by those. Its name has an address of the client's family.
 //   - It has answered for that version within the last moment, and has every takedown that the redirector has.
 package pool
 
@@ -68,6 +68,7 @@ type Pool struct {
 type members struct {
 	listedAt time.Time
 	all      []*Mirror
+	origins  []*Mirror
 	weights  map[*Mirror]float64 // an origin node has none
 	regions  regions
 }
@@ -110,7 +111,7 @@ func (p *Pool) Run() {
 			return watched[url]
 		}
 		for _, url := range origins {
-			join("origin", url)
+			next.origins = append(next.origins, join("origin", url))
 		}
 		slices.SortFunc(listed, func(a, b trust.Mirror) int { return cmp.Compare(a.URL, b.URL) })
 		for _, entry := range listed {
@@ -174,6 +175,12 @@ func (p *Pool) Survey() (live []Holding, complete bool) {
 		live = append(live, h)
 	}
 	return live, complete
+}
+
+// OriginAnswers reports whether any of the origin's nodes may be up.
+func (p *Pool) OriginAnswers() bool {
+	members := p.members.Load()
+	return slices.ContainsFunc(members.origins, func(m *Mirror) bool { return m.state.Load() != nil || !m.asked.Load() })
 }
 
 // Problems returns a sentence for each mirror that has been dropped.

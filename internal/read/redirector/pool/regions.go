@@ -1,23 +1,14 @@
 package pool
 
 import (
-	"context"
 	"errors"
 	"iter"
 	"math/rand/v2"
-	"net"
 	"net/netip"
-	"net/url"
 	"os"
 	"slices"
-	"time"
 
 	"github.com/oschwald/maxminddb-golang/v2"
-)
-
-const (
-	resolveEvery    = time.Hour
-	resolvePatience = 2 * time.Second
 )
 
 // place is where an address is. A part that isn't known is empty.
@@ -74,21 +65,6 @@ func (g *GeoIP) find(address netip.Addr) place {
 	var p place
 	_ = g.db.Lookup(address).Decode(&p) // an address that it lacks is nowhere
 	return p
-}
-
-// locate returns the place of a server's address, and reports whether its name was resolved.
-func (g *GeoIP) locate(ctx context.Context, server string) (place, bool) {
-	address, err := url.Parse(server)
-	if g == nil || err != nil {
-		return place{}, true
-	}
-	ctx, cancel := context.WithTimeout(ctx, resolvePatience)
-	defer cancel()
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", address.Hostname())
-	if err != nil {
-		return place{}, false
-	}
-	return g.find(ips[0].Unmap()), true
 }
 
 // regions has the mirrors by country and continent, and all of them under "". It never changes.

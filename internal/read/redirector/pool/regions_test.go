@@ -39,7 +39,7 @@ func TestMirrorsAreChosenByRegionAndWeight(t *testing.T) {
 	const de, fr, us = "http://10.1.0.1", "http://10.2.0.1:8080/pub", "http://10.3.0.1"
 	all := regions{}
 	for url, weight := range map[string]float64{de: 1, fr: 3, us: 4} {
-		at, _ := geo.locate(t.Context(), url)
+		at := geo.find(resolve(t.Context(), url)[0].Unmap())
 		all.add(&Mirror{URL: url}, at, weight)
 	}
 	order := func(client string, seed uint64) (urls []string) {
