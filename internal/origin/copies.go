@@ -12,6 +12,13 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/spool"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"golang.org/x/sync/semaphore"
+)
+
+// The changes of a copy of over largeSort bytes, or about 10,000 files, take up to 100 MiB to sort. Beyond largeSortsAtOnce, of all publishers, they wait.
+const (
+	largeSort        = 2 << 20
+	largeSortsAtOnce = 2
 )
 
 // expandCopies adds the changes that the request's copies and moves stand for. The
@@ -36,7 +43,7 @@ func (p *publication) expandCopies(ctx context.Context) error {
 		return fmt.Errorf("nothing can be copied: %w", err)
 	}
 	p.copiedFrom = root.Tree
-	sorter := &chargedSorter{Sorter: spill.New(p.spoolDir), charge: p.chargeSpool}
+	sorter := &chargedSorter{Sorter: spill.New(p.spoolDir), charge: p.chargeSpool, ctx: ctx, large: p.leader.largeSorts}
 	from := manifest.Tree{Nodes: p.replica.store.Nodes(), Root: root.Tree}
 	if p.expansion, err = commit.Expand(ctx, from, p.Intent, sorter); err != nil {
 		sorter.Close()
@@ -70,12 +77,29 @@ type chargedSorter struct {
 	*spill.Sorter
 	charge        func(bytes int) error
 	size, charged int64
+
+	ctx     context.Context
+	large   *semaphore.Weighted
+	isLarge bool // it has a place there
+}
+
+func (s *chargedSorter) Close() {
+	s.Sorter.Close()
+	if s.isLarge {
+		s.large.Release(1)
+	}
 }
 
 func (s *chargedSorter) Add(key, value []byte) error {
 	s.size += int64(len(key) + len(value))
 	if s.size > spool.MaxBytes {
 		return fail.As(fail.ErrUsage, "nothing was published: the copies come to more changes than one publish may have")
+	}
+	if s.size > largeSort && !s.isLarge {
+		if err := s.large.Acquire(s.ctx, 1); err != nil {
+			return err
+		}
+		s.isLarge = true
 	}
 	if due := s.size - s.charged; due > spool.MaxInMemory {
 		s.charged = s.size

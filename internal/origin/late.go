@@ -171,11 +171,22 @@ func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint
 	if err := l.declarePatterns(ctx, mirror, found, admin); err != nil {
 		return err
 	}
+	if err := l.noteMissedIDs(found); err != nil {
+		return err
+	}
 	if err := l.restorePathsOf(ctx, found); err != nil {
 		return err
 	}
 	l.done.Store(found.Position(), true)
 	return nil
+}
+
+func (l *lateReader) noteMissedIDs(found *checkpoint.Checkpoint) error {
+	contents, err := found.Contents()
+	for _, command := range view(l.replica, func(s *state.State) []state.Command { return s.MissedIDs(contents.IDs) }) {
+		err = l.gateway.propose(command).Err
+	}
+	return err
 }
 
 // restorePathsOf takes in a checkpoint's tombstones and dates, if the recovery has lost its version.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/base/delay"
@@ -33,6 +34,7 @@ type leaderState struct {
 	fruitless    fruitlessLimit
 	reservations sequencer.Reservations
 	stages       stageQueues
+	largeSorts   *semaphore.Weighted // see [largeSortsAtOnce]
 	preparer     *preparer
 	readAhead    *readAhead
 	placement    placement
@@ -127,6 +129,7 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 		began:       time.Now(),
 		register:    register,
 		wideTickets: newWideTickets(),
+		largeSorts:  semaphore.NewWeighted(largeSortsAtOnce),
 		announcer:   newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
 		uploads:     newActiveUploads(ctx, l.replica.leases, l.replicator, l.checker),
 	}

@@ -5,6 +5,7 @@
 package origin_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -74,5 +75,23 @@ func TestARequestThatIsKeptOpenLandsHoweverManyOvertakeIt(t *testing.T) {
 		wantError(t, err, control.ErrForgotten)
 		_, err = change{Request: request{ID: kept}, Files: files{"f": "one"}}.Send(t.Context(), client)
 		check(t, err)
+	})
+}
+
+func TestARequestThatIsKeptOpenKeepsItsUpload(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		for _, kept := range []bool{false, true} {
+			slow := change{Request: request{ID: begin(t, client)}, Files: files{"f": noise(1, 900_000)}}
+			records, changes, err := slow.Build()
+			check(t, cmp.Or(err, client.Upload(t.Context(), slow.ID, records)))
+			if kept {
+				go client.KeepOpen(t.Context(), slow.ID)
+			}
+			time.Sleep(10 * time.Minute) // as for a --check
+			if _, err := client.Publish(t.Context(), slow.Request, testcluster.Sequence(changes)); kept != (err == nil) {
+				t.Errorf("kept open: %v; the publish gave %v", kept, err)
+			}
+		}
 	})
 }

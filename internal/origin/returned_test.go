@@ -117,6 +117,27 @@ func TestWhatOldNodesAcknowledgedReturnsOnceAsASuspendedStage(t *testing.T) {
 	})
 }
 
+func TestAJobWhoseVersionHasReturnedDoesNotLandAgain(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered, job := c.Nodes[0], change{Request: request{Name: "job7"}, Files: files{"bad": "bad"}}
+		stopAll(c, c.Publish(files{"deleted": "one"}))
+		leaveTwoBehind(t, c)
+		c.Nodes[1].Start()
+		c.Nodes[2].Start()
+		lost := testrepo.Must(job.Send(t.Context(), c.Client(c.AdminKey))).Version
+		c.Nodes[1].AwaitVersion(lost)
+		c.Nodes[2].AwaitVersion(lost)
+		meet(recovered)
+		client := clientOf(c, recovered)
+		landed := testrepo.Must(resumeAndLand(t, client, wantStages(t, client, "returned-3")[0]))
+		testrepo.Must(change{Request: request{Revert: landed.Version}}.Send(t.Context(), client))
+		_, err := job.Send(t.Context(), client)
+		wantRefusal(t, err, "came back in stage returned-3")
+		job.Name = "job8"
+		testrepo.Must(job.Send(t.Context(), client))
+	})
+}
+
 func TestAReturnedStageUndoesNothingThatWasPublishedSinceTheRecovery(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		recovered := c.Nodes[0]

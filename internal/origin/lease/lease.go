@@ -63,6 +63,7 @@ type job struct {
 	calls    int  // under way now
 	began    time.Time
 	lastUsed time.Time
+	alive    time.Time // when its publisher last said that it is still at work
 	done     bool
 	bytes    uint64 // received so far
 
@@ -189,6 +190,15 @@ func (t *Table) Renew(names []string) {
 	}
 }
 
+// KeepAlive keeps an idle upload from counting as abandoned, except while a takedown or a full disk waits for it.
+func (t *Table) KeepAlive(upload string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if j := t.jobs[upload]; j != nil {
+		j.alive = time.Now()
+	}
+}
+
 // Drop ends the named job, once its calls under way have ended.
 func (t *Table) Drop(name string) {
 	t.mu.Lock()
@@ -278,6 +288,9 @@ func (t *Table) expireJobs(now time.Time, takedownWaits bool) (needed map[string
 			timeout = min(timeout, followerTimeout)
 		}
 
+		if !takedownWaits && !diskFull {
+			idle = min(idle, now.Sub(j.alive))
+		}
 		if j.calls == 0 && (j.done || idle > timeout) {
 			t.unlist(name, j)
 			delete(t.jobs, name)

@@ -66,6 +66,8 @@ type Command struct {
 	MarkCache *bool                 `json:"mark_cache,omitempty"` // whether the caller is a cache
 	Listing   *control.Listing      `json:"listing,omitempty"`
 
+	// MissedIDs is as from [State.MissedIDs]. It needs [Version9].
+	MissedIDs map[string]uint64 `json:"missed_ids,omitempty"`
 	// DropCheck goes with Drop, and counts from [Version9].
 	DropCheck *DropCheck `json:"drop_check,omitempty"`
 

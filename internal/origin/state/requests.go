@@ -38,6 +38,8 @@ type requests struct {
 	UnloggedBefore uint64 `json:"unlogged_before,omitempty"`
 	// PrunedBefore is the epoch of the last recovery that left files out, which any earlier request may have brought.
 	PrunedBefore uint64 `json:"pruned_before,omitempty"`
+	// Missed has the version that each of some names made, in a history that a recovery lost. It needs [Version9].
+	Missed map[string]uint64 `json:"missed,omitempty"`
 
 	byDigest map[string]*decision
 }
@@ -144,6 +146,10 @@ func (s *State) find(by credential.Identity, id, name string) (r *decision, byNa
 			return nil, false, fmt.Errorf("the id %q may be of a history that a recovery dropped: if the head lacks its changes, publish them again with a new id", name)
 		case q.lost().Has(key, false):
 			return nil, false, ErrLostID(name)
+		case q.Missed[key] != 0 && !q.Spent.Has(key, false): // or else it has landed here since, and the index has it
+			if err := s.checkNotReturned(key, name); err != nil {
+				return nil, false, err
+			}
 		}
 	}
 	since, err := q.openAt(by.Name, id)

@@ -146,6 +146,8 @@ func (s *State) execute(c Command) Result {
 		s.takeLateTag(*c.LateTag)
 	case c.LatePaths != nil:
 		err = s.takeLatePaths(*c.LatePaths)
+	case c.MissedIDs != nil:
+		s.noteMissedIDs(c.MissedIDs)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
 	case c.Renew != "":
