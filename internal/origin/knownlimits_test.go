@@ -112,24 +112,45 @@ func TestALeapOfEveryNodesClockDatesNoFileInTheFuture(t *testing.T) {
 	})
 }
 
+func TestNodesThatStartInTheFutureDateNoFileThere(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		for i, wrongBy := range []time.Duration{0, year, 0} {
+			restartWithClocks(c, wrongBy)
+			if err := overwrite(t, c.Client(c.AdminKey), files{"f": fmt.Sprint(i)}); wrongBy == 0 {
+				check(t, err)
+			} else {
+				wantRefusal(t, err, "set whichever is wrong")
+			}
+		}
+		check(t, stampAhead(t, c))
+	})
+}
+
 func TestKnownStampsComeBackOnceTheClocksAreRight(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		var version uint64
-		for i, wrongBy := range []time.Duration{0, year, 0} {
-			setClocks(c, wrongBy)
-			for _, n := range c.Nodes {
-				n.Stop()
-				n.Start()
-			}
-			time.Sleep(20 * time.Second)
-			version = c.Publish(files{"f": fmt.Sprint(i)})
+		for i, wrongBy := range []time.Duration{0, 6 * 24 * time.Hour, 0} {
+			restartWithClocks(c, wrongBy)
+			c.Publish(files{"f": fmt.Sprint(i)})
 		}
-		var fault error
-		if ahead := time.Until(time.Unix(testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root)).Stamp, 0)); ahead > time.Hour {
-			fault = fmt.Errorf("version %d is %v ahead", version, ahead)
-		}
-		testbug.Known(t, "runaway-stamps-have-no-way-back", fault)
+		testbug.Known(t, "runaway-stamps-have-no-way-back", stampAhead(t, c))
 	})
+}
+
+func restartWithClocks(c *cluster, wrongBy time.Duration) {
+	setClocks(c, wrongBy)
+	for _, n := range c.Nodes {
+		n.Stop()
+		n.Start()
+	}
+	time.Sleep(20 * time.Second)
+}
+
+func stampAhead(t *testing.T, c *cluster) error {
+	head := testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root))
+	if ahead := time.Until(time.Unix(head.Stamp, 0)); ahead > time.Hour {
+		return fmt.Errorf("version %d is %v ahead", head.Version, ahead)
+	}
+	return nil
 }
 
 func TestKnownANodeJoinsPastADamagedStage(t *testing.T) {

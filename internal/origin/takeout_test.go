@@ -64,7 +64,7 @@ func TestATakeOutThatRacesALandingDeletesNothing(t *testing.T) {
 			_, err := takeOut(name, name).Send(t.Context(), other)
 			racing.Wait()
 			check(t, err)
-			if acts := actsOf(t, c, control.RecordQuery{Path: control.Path(name)}); len(acts) == 3 && strings.HasPrefix(acts[0], "publish") {
+			if acts := actsOf(t, c, control.RecordQuery{Path: control.Path(name)}); len(acts) == 3 && strings.HasPrefix(acts[2], "admin publish") {
 				t.Errorf("with a lag of %d, the file landed after it was taken out: %q", lag, acts)
 			}
 			stageFiles(t, client, name, files{name + "-next": ""})

@@ -105,10 +105,12 @@ type StageMark struct {
 func (c *Client) MarkStage(ctx context.Context, mark StageMark) error {
 	for {
 		ticket, err := c.BeginNamed(ctx, "")
-		if err != nil {
+		if errors.Is(err, fail.ErrUnavailable) {
 			return err
 		}
-		mark.Seen = &ticket.StageMarks
+		if mark.Seen = nil; err == nil { // an origin that has stopped publishing gives no ticket, but still takes marks
+			mark.Seen = &ticket.StageMarks
+		}
 		if _, err := OpenStage.Do(ctx, c, mark); !errors.Is(err, ErrHeadMoved) {
 			return err
 		}
