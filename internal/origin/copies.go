@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/spill"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/spool"
 	"github.com/harborline/slipway/internal/protocol/control"
-	"golang.org/x/sync/semaphore"
 )
 
 // The changes of a copy of over largeSort bytes, or about 10,000 files, take up to 100 MiB to sort. Beyond largeSortsAtOnce, of all publishers, they wait.

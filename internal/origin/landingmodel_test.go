@@ -60,10 +60,11 @@ type modelJob struct {
 }
 
 type farmRevision struct {
-	job     *modelJob
-	key     string
-	revoked bool
+	job  *modelJob
+	keys []string // that have sent it, and are not revoked
 }
+
+func (r *farmRevision) isRevoked() bool { return len(r.keys) == 0 }
 
 var contested = []string{"a", "b", "d/a"}
 
@@ -279,28 +280,32 @@ func (m *landingModel) runJob() {
 	job, name := anyOf(m, m.jobs[max(0, len(m.jobs)-3):]...), m.fresh("job")
 	key := m.t.TempDir() + "/key"
 	check(m.t, m.maker.Grant(m.t.Context(), credential.Publisher, name, admin.Limits{TTL: new(30 * 24 * time.Hour)}, key))
-	repeats := job.landed || slices.ContainsFunc(m.farm, func(r *farmRevision) bool { return r.job == job && !r.revoked })
+	waiting := slices.IndexFunc(m.farm, func(r *farmRevision) bool { return r.job == job && !r.isRevoked() })
+	repeats := job.landed || waiting >= 0
 	outcome, _ := m.send(m.c.Client(key), fmt.Sprint("job, repeated ", repeats), request{Stage: "farm", Name: job.id, TakesRebuilt: true}, files{job.id: job.id}, nil)
 	if outcome.Repeated != repeats {
 		m.t.Fatalf("the job gave %+v", outcome)
 	}
 	if !repeats {
-		m.farm = append(m.farm, &farmRevision{job: job, key: "ci/" + name})
+		m.farm = append(m.farm, &farmRevision{job, []string{"ci/" + name}})
+	} else if waiting >= 0 {
+		m.farm[waiting].keys = append(m.farm[waiting].keys, "ci/"+name)
 	}
 }
 
 func (m *landingModel) revokeJob() {
-	if len(m.farm) > 0 {
-		r := anyOf(m, m.farm...)
-		if !r.revoked {
-			check(m.t, m.c.Admin.Revoke(m.t.Context(), r.key))
-		}
-		r.revoked = true
+	if len(m.farm) == 0 {
+		return
+	}
+	if r := anyOf(m, m.farm...); !r.isRevoked() {
+		i := m.random.IntN(len(r.keys))
+		check(m.t, m.c.Admin.Revoke(m.t.Context(), r.keys[i]))
+		r.keys = slices.Delete(r.keys, i, i+1)
 	}
 }
 
 func (m *landingModel) landJobs() {
-	isRevoked := func(r *farmRevision) bool { return r.revoked }
+	isRevoked := (*farmRevision).isRevoked
 	all := request{FromStage: control.StageRevision{Name: "farm"}}
 	if slices.ContainsFunc(m.farm, isRevoked) {
 		m.send(m.admin, "land jobs", all, nil, control.ErrDenied)

@@ -78,7 +78,7 @@ func (p *publication) takeDigest(ctx context.Context) error {
 	} else if err := p.writeAsked(ctx, hash); err != nil {
 		return err
 	}
-	p.digest = state.RequestDigest(view(p.replica, func(s *state.State) string { return s.IDSpace(p.by) }), hash.Sum(nil))
+	p.digest = view(p.replica, func(s *state.State) string { return s.RequestDigest(p.by, hash.Sum(nil)) })
 	return nil
 }
 
@@ -124,11 +124,28 @@ func (p *publication) answerRepeat(ctx context.Context, body io.Reader, earlier 
 	if err != nil {
 		return state.Result{Err: err}
 	}
+	if saved && p.asksTheSame(earlier.Digest) {
+		if err := p.second(earlier.Outcome); err != nil {
+			return state.Result{Err: err}
+		}
+	}
 	earlier.Outcome.Rebuilt = !saved
 	if !saved && !p.TakesRebuilt {
 		return state.Result{Err: control.Decided{Err: control.Rebuilt(p.Name, earlier.Outcome)}}
 	}
 	return earlier
+}
+
+// second keeps a revision that a job's rerun is answered with from being dropped with the first run's key.
+func (p *publication) second(earlier control.Outcome) error {
+	if earlier.Staged == nil || earlier.LandedIn != 0 || !earlier.Made || p.DryRun || !view(p.replica, func(s *state.State) bool { return s.NeedsSecond(p.by, *earlier.Staged) }) {
+		return nil
+	}
+	err := p.gateway.propose(state.Command{By: p.by, Second: &state.Second{ID: p.ID, Name: p.Name}}).Err
+	if errors.Is(err, state.ErrStale) {
+		return &control.RetryError{Reason: "the job's earlier revision has just been dropped"}
+	}
+	return err
 }
 
 // checkRepeat reports whether an earlier request has saved all that this one asks for. It refuses plainly another change.

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/operate/admin"
+
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -92,6 +94,30 @@ func TestARequestThatIsKeptOpenKeepsItsUpload(t *testing.T) {
 			if _, err := client.Publish(t.Context(), slow.Request, testcluster.Sequence(changes)); kept != (err == nil) {
 				t.Errorf("kept open: %v; the publish gave %v", kept, err)
 			}
+		}
+	})
+}
+
+func TestAJobKeepsItsIDsUnderAKeyWithOtherPrefixes(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+		defer maker.Close()
+		run := func(job, prefix, path string) control.Outcome {
+			key := t.TempDir() + "/key"
+			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{Prefixes: []string{prefix}, TTL: new(time.Minute)}, key))
+			defer time.Sleep(2 * time.Minute)
+			return testrepo.Must(change{Request: request{Name: "build-7"}, Files: files{path: "bad"}}.Send(t.Context(), c.Client(key)))
+		}
+		first := run("job", "pool/arm", "pool/arm/bad")
+		testrepo.Must(change{Request: request{Revert: first.Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		for _, again := range []control.Outcome{run("job", "pool", "pool/arm/bad"), run("retry", "pool/arm", "pool/arm/bad")} {
+			if !again.Repeated || again.Version != first.Version {
+				t.Errorf("a rerun made version %d", again.Version)
+			}
+		}
+		if other := run("other", "pool/x86", "pool/x86/bad"); other.Repeated {
+			t.Error("a job with other prefixes and another name can't use the id")
 		}
 	})
 }

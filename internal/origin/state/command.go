@@ -68,6 +68,8 @@ type Command struct {
 
 	// MissedIDs is as from [State.MissedIDs]. It needs [Version9].
 	MissedIDs map[string]uint64 `json:"missed_ids,omitempty"`
+	// Second needs [Version9].
+	Second *Second `json:"second,omitempty"`
 	// DropCheck goes with Drop, and counts from [Version9].
 	DropCheck *DropCheck `json:"drop_check,omitempty"`
 
@@ -118,7 +120,7 @@ type Publish struct {
 	Patterns int `json:"patterns,omitempty"`
 	// Segments is how many the record had when Name was sought in its index, if it was.
 	Segments uint64 `json:"segments,omitempty"`
-	// Digest is its [RequestDigest]. It needs [Version7].
+	// Digest is its [State.RequestDigest]. It needs [Version7].
 	Digest string `json:"digest,omitempty"`
 	// Undoes is as in [control.Request].
 	Undoes string `json:"undoes,omitempty"`

@@ -118,8 +118,10 @@ func (s *State) endJobKeys() {
 	jobs := map[string]control.Grant{}
 	for _, stage := range s.Staged.Open {
 		for _, r := range stage.Revisions {
-			if r.By.Maker != "" {
-				jobs[r.By.Key] = control.Grant{Name: r.By.Name, Role: r.By.Role, Key: r.By.Key, Maker: r.By.Maker}
+			for _, by := range r.keys() {
+				if by.Maker != "" {
+					jobs[by.Key] = control.Grant{Name: by.Name, Role: by.Role, Key: by.Key, Maker: by.Maker}
+				}
 			}
 		}
 	}

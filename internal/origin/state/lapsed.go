@@ -81,7 +81,9 @@ func (s *State) forgetLapsed() {
 	staged := map[string]bool{}
 	for _, stage := range s.Staged.Open {
 		for _, r := range stage.Revisions {
-			staged[r.By.Key], staged[r.By.Maker] = true, true
+			for _, by := range r.keys() {
+				staged[by.Key], staged[by.Maker] = true, true
+			}
 		}
 	}
 	held := map[string]bool{}

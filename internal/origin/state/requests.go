@@ -47,7 +47,7 @@ type requests struct {
 type decision struct {
 	ID   string `json:"id,omitempty"`   // a digest; only of the latest
 	Name string `json:"name,omitempty"` // a digest; only of requests that landed, or may have
-	// Digest is the [RequestDigest] of one that landed, from [Version7] on.
+	// Digest is the [State.RequestDigest] of one that landed, from [Version7] on.
 	Digest   string           `json:"digest,omitempty"`
 	Reverted []control.Path   `json:"reverted_in,omitempty"`
 	Version  uint64           `json:"v,omitempty"`
@@ -118,11 +118,6 @@ func digest(publisher, kind, text string) string {
 	return base64.RawStdEncoding.EncodeToString(sum[:checkpoint.NameSize])
 }
 
-// RequestDigest shortens the hash of what a publisher's request asks for.
-func RequestDigest(publisher string, sum []byte) string {
-	return digest(publisher, "asks", string(sum))
-}
-
 // epochOf returns the epoch in which a request's id was issued.
 func epochOf(id string) uint64 {
 	_, rest, _ := strings.Cut(id, ".")
@@ -163,11 +158,17 @@ func (s *State) find(by credential.Identity, id, name string) (r *decision, byNa
 }
 
 func (s *State) noteLanded(by credential.Identity, id, name string, r decision) {
-	r.ID, r.Name = digest(by.Name, "id", id), s.nameKey(by, name)
-	if revoked := s.Requests.byDigest[r.Name]; revoked != nil { // whose drop must not free the name again
-		revoked.Name = ""
+	add := func(r decision, id, name string) {
+		if revoked := s.Requests.byDigest[name]; revoked != nil { // whose drop must not free the name again
+			revoked.Name = ""
+		}
+		r.ID, r.Name = id, name
+		s.Requests.add(&r)
 	}
-	s.Requests.add(&r)
+	if keys := s.nameKeys(by, name); len(keys) > 1 {
+		add(r, digest(by.Name, "job", id), keys[1])
+	}
+	add(r, digest(by.Name, "id", id), s.nameKey(by, name))
 }
 
 func (q *requests) refuse(publisher, id string, why error) {

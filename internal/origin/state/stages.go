@@ -113,6 +113,8 @@ type Revision struct {
 	Base   uint64 `json:"base,omitempty"`
 	// TakesOut says that it may take a file out of the stage.
 	TakesOut bool `json:"takes_out,omitempty"`
+	// Seconds are the keys under which its job has been run again.
+	Seconds []credential.Identity `json:"seconds,omitempty"`
 }
 
 // Stages returns them as they are now.
@@ -252,7 +254,7 @@ func (s *State) Describe(stage Stage) control.Stage {
 		Spreading: stage.Spreading, Suspended: stage.Suspended,
 	}
 	for _, r := range stage.Revisions {
-		if s.Revoked(r.By) {
+		if s.isRevoked(r) {
 			described.Revoked = append(described.Revoked, r.By.Name)
 		}
 	}
@@ -427,7 +429,7 @@ type DropCheck struct {
 }
 
 func (s *State) drops(d control.StageDrop, r Revision) bool {
-	return r.Number <= d.Through && (!d.OnlyRevoked || s.Revoked(r.By))
+	return r.Number <= d.Through && (!d.OnlyRevoked || s.isRevoked(r))
 }
 
 // AfterDrop returns a stage without the revisions that a drop would end now.

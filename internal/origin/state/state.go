@@ -64,7 +64,7 @@ func New(chain *trust.Chain) *State {
 
 // A Result is what a command came to.
 type Result struct {
-	Digest string // the [RequestDigest] of the request that landed, if known
+	Digest string // the [State.RequestDigest] of the request that landed, if known
 	control.Settlement
 	ListDate time.Time // for [Command.DateList]
 	Err      error
@@ -146,6 +146,8 @@ func (s *State) execute(c Command) Result {
 		s.takeLateTag(*c.LateTag)
 	case c.LatePaths != nil:
 		err = s.takeLatePaths(*c.LatePaths)
+	case c.Second != nil:
+		err = s.second(c.By, *c.Second)
 	case c.MissedIDs != nil:
 		s.noteMissedIDs(c.MissedIDs)
 	case c.Settle != "":
