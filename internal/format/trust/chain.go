@@ -40,17 +40,20 @@ func NewChain(repository, rootPublic string) (*Chain, error) {
 }
 
 // Extend returns the chain with its next key list added.
-func (c *Chain) Extend(signed []byte) (*Chain, error) {
+func (c *Chain) Extend(signed []byte) (*Chain, error) { return c.SkipTo(c.Seq()+1, signed) }
+
+// SkipTo returns the chain with a later key list added, and none of those between. Each list
+// repeats all earlier keys, so only a server that passes lists on needs every one.
+func (c *Chain) SkipTo(seq uint64, signed []byte) (*Chain, error) {
 	list, opened, err := c.openKeyList(signed)
 	if err != nil {
 		return nil, err
 	}
+	if list.Seq != seq {
+		return nil, corrupt("key list %d: list %d comes next", list.Seq, seq)
+	}
 	if err := list.follows(c.latest); err != nil {
 		return nil, corrupt("key list %d: %w", list.Seq, err)
-	}
-	added, err := note.NewVerifier(list.Current().Key)
-	if err != nil {
-		return nil, err
 	}
 	kept, err := withoutUnverified(opened)
 	if err != nil {
@@ -58,9 +61,18 @@ func (c *Chain) Extend(signed []byte) (*Chain, error) {
 	}
 	next := *c
 	next.latest = list
-	next.notes = append(slices.Clip(c.notes), kept)
-	next.online = append(slices.Clip(c.online), added)
+	next.notes = slices.Concat(c.notes, make([][]byte, seq-c.Seq()-1), [][]byte{kept})
+	next.online = slices.Concat(c.online, verifiersOf(list.Keys[len(c.online):]))
 	return &next, nil
+}
+
+// verifiersOf takes keys of a list that has been validated.
+func verifiersOf(keys []OnlineKey) (verifiers []note.Verifier) {
+	for _, key := range keys {
+		verifier, _ := note.NewVerifier(key.Key)
+		verifiers = append(verifiers, verifier)
+	}
+	return verifiers
 }
 
 // Repository returns the name that every note must carry.

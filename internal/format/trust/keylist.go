@@ -117,20 +117,20 @@ func (l KeyList) Validate() error {
 	return checkLength("the repository's name", l.Repository, MaxName)
 }
 
-// follows reports why l cannot come next after previous, which is the zero
-// KeyList at the start of a chain.
+// follows reports why l cannot come after previous, which is the zero KeyList at the start of a chain.
+// Two chains that have forked differ in a key, so that shows even if lists between are left out.
 func (l KeyList) follows(previous KeyList) error {
-	if l.Seq != previous.Seq+1 {
-		return fmt.Errorf("list %d comes next", previous.Seq+1)
+	if l.Seq <= previous.Seq {
+		return fmt.Errorf("list %d is newer", previous.Seq)
 	}
 	var parent object.ID
 	if previous.Seq > 0 {
 		parent = previous.ID()
 	}
-	if l.Previous != parent {
+	if l.Seq == previous.Seq+1 && l.Previous != parent {
 		return errors.New("it continues a different chain")
 	}
-	if len(l.Keys) != len(previous.Keys)+1 {
+	if uint64(len(l.Keys)) != l.Seq {
 		return errors.New("it must add exactly one key")
 	}
 	for i, was := range previous.Keys {

@@ -37,12 +37,7 @@ func (c *Chain) OpenKeyList(signed []byte) (KeyList, error) {
 
 // Under returns a chain that verifies notes by a list from [Chain.OpenKeyList], which c need not reach. It has no notes of its own.
 func (c *Chain) Under(list KeyList) *Chain {
-	alone := &Chain{repository: c.repository, root: c.root, latest: list, notes: make([][]byte, list.Seq)}
-	for _, key := range list.Keys {
-		verifier, _ := note.NewVerifier(key.Key) // the list has been validated
-		alone.online = append(alone.online, verifier)
-	}
-	return alone
+	return &Chain{repository: c.repository, root: c.root, latest: list, notes: make([][]byte, list.Seq), online: verifiersOf(list.Keys)}
 }
 
 func (c *Chain) openKeyList(signed []byte) (KeyList, *note.Note, error) {

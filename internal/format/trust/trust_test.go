@@ -193,6 +193,29 @@ func TestBadKeyListsAreRefused(t *testing.T) {
 	}
 }
 
+func TestListsCanBeSkippedButNotAFork(t *testing.T) {
+	offline, _, chain := newRepository(t)
+	rotate := func(l KeyList, head uint64) KeyList { return l.Rotate(newSigner(t, "next").Public(), head) }
+	skip := func(c *Chain, l KeyList) (*Chain, error) { return c.SkipTo(l.Seq, must(offline.SignKeyList(l))) }
+	between := newSigner(t, "between")
+	second := chain.Latest().Rotate(between.Public(), 5)
+	third := rotate(second, 9)
+
+	skipped := must(skip(chain, third))
+	if _, err := skipped.OpenRoot(rootNote(between, 9)); err != nil {
+		t.Errorf("a skipped list's key: %v", err)
+	}
+	if _, err := skipped.OpenRoot(rootNote(between, 10)); !errors.Is(err, ErrRetiredKey) {
+		t.Errorf("a skipped list's key beyond its range: %v", err)
+	}
+	forked := rotate(rotate(rotate(second, 9), 9), 9)
+	for name, list := range map[string]KeyList{"forked": forked, "earlier": second, "repeated": third} {
+		if _, err := skip(skipped, list); !errors.Is(err, fail.ErrCorrupt) {
+			t.Errorf("the %s list: %v", name, err)
+		}
+	}
+}
+
 func TestCheckURL(t *testing.T) {
 	for _, bad := range []string{"", "ftp://a", "http://", "http://u:p@a", "http://a/x y", "http://a/\n", "http://a/?q", "http://a/$arch/x", "http://a/#x"} {
 		if CheckURL(bad) == nil {

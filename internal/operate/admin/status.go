@@ -94,20 +94,23 @@ func (s Status) checkKept(ctx context.Context, repo config.Repo, version uint64)
 	if err != nil {
 		return err
 	}
-	for chain.Seq() == 0 || chain.Latest().Current().Last < s.Version {
-		note, err := s.node.KeyList(ctx, chain.Seq()+1)
-		if err != nil {
-			return fail.As(fail.ErrUnavailable, "key list %d: %v", chain.Seq()+1, err)
-		}
-		if chain, err = chain.Extend(note); err != nil {
-			return err
-		}
+	head, err := s.node.Head(ctx, false)
+	var note []byte
+	if err == nil {
+		note, err = s.node.KeyList(ctx, head.KeySeq)
 	}
-	if chain.Latest().Before(version+1) != version {
+	if err != nil {
+		return fail.As(fail.ErrUnavailable, "the newest key list: %v", err)
+	}
+	keys, err := chain.OpenKeyList(note)
+	if err != nil {
+		return err
+	}
+	if keys.Before(version+1) != version {
 		return fail.As(fail.ErrExpired, "the origin has been recovered without version %d, so no mirror will get it; publish its changes again", version)
 	}
 	// The range also covers the uncommitted end of the recovered log, whose numbers other nodes may have given to other changes. Those expire at once.
-	last := chain.Latest().Before((trust.Epoch(version)+1)*trust.EpochSize + 1)
+	last := keys.Before((trust.Epoch(version)+1)*trust.EpochSize + 1)
 	for _, witness := range []uint64{version, last} {
 		if _, err := s.node.Root(ctx, witness); !errors.Is(err, fail.ErrExpired) {
 			return err

@@ -216,7 +216,7 @@ func (c *Cache) load() (err error) {
 	client.Transport = upToDate{c.counter, &c.takedownSerial}
 	c.reader, err = session.Open(session.Options{
 		Repo: c.config.Repo, StateDir: cmp.Or(c.config.StateDir, filepath.Join(dir, stateDir)), Mirrors: c.config.Sources,
-		HTTPClient: &client, Timeout: c.config.Timeout, ShareMemory: true,
+		HTTPClient: &client, Timeout: c.config.Timeout, ShareMemory: true, EveryKeyList: true,
 	})
 	if err != nil {
 		return err

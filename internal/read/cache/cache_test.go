@@ -564,10 +564,12 @@ func TestItFollowsARotationAndNeverGoesBack(t *testing.T) {
 		s.config.Sources = []string{behind.URL, s.Origin.URL}
 		s.start()
 		s.Rotate()
+		s.Rotate()
 		s.Publish(testrepo.Files{"a": "two"})
 		settle()
 		s.wantFile("/v/2/a", "two")
 		s.wantStatus("/keys/2", http.StatusOK)
+		s.wantStatus("/keys/3", http.StatusOK)
 		s.Origin.Break(refuse)
 		s.start()
 		settle()

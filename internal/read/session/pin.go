@@ -314,12 +314,7 @@ func (r *Reader) askHead(ctx context.Context, c *wire.Client, linearizable bool)
 	if err != nil {
 		return offer{}, err
 	}
-	// Learn of a rotation even while the old key still explains the root.
-	for r.state.chain().Seq() < head.KeySeq {
-		if r.fetchKeyList(ctx, c, r.state.chain().Seq()+1) != nil {
-			break
-		}
-	}
+	_ = r.fetchKeyLists(ctx, c, head.KeySeq) // to learn of a rotation even while the old key still explains the root
 	root, err := r.openRoot(ctx, c, head.Root)
 	if err != nil {
 		return offer{}, err
@@ -466,13 +461,18 @@ func (r *Reader) openRoot(ctx context.Context, c *wire.Client, note []byte) (tru
 
 // verify opens a note, fetching key lists from c for as long as its key is unknown.
 func verify[T any](ctx context.Context, r *Reader, c *wire.Client, note []byte, open func(*trust.Chain, []byte) (T, error)) (T, error) {
-	for {
+	for first := true; ; first = false {
 		chain := r.state.chain()
 		document, err := open(chain, note)
 		if !isUnknownKey(err) {
 			return document, err
 		}
-		keyErr := r.fetchKeyList(ctx, c, chain.Seq()+1)
+		wanted := chain.Seq() + 1
+		if !first { // so it has missed several
+			head, _ := c.Head(ctx, false) // or they are tried in turn
+			wanted = max(wanted, head.KeySeq)
+		}
+		keyErr := r.fetchKeyLists(ctx, c, wanted)
 		if errors.Is(keyErr, fail.ErrNotFound) {
 			return document, err
 		}
@@ -483,11 +483,3 @@ func verify[T any](ctx context.Context, r *Reader, c *wire.Client, note []byte, 
 }
 
 func isUnknownKey(err error) bool { return errors.Is(err, trust.ErrUnknownKey) }
-
-func (r *Reader) fetchKeyList(ctx context.Context, c *wire.Client, seq uint64) error {
-	note, err := c.KeyList(ctx, seq)
-	if err != nil {
-		return err
-	}
-	return r.state.addKeyList(seq, note)
-}

@@ -139,6 +139,55 @@ func TestRotationsAreFollowedAndRemembered(t *testing.T) {
 	})
 }
 
+func TestANewReaderFetchesOnlyTheNewestKeyList(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := repo.NewMirror()
+		for range 100 {
+			repo.Rotate()
+		}
+		repo.Publish(files{"a": "1"}, mirror)
+		o := options(t, repo)
+		pin(t, openWith(t, o, mirror), 1)
+		pin(t, openWith(t, o, mirror), 1)
+		if got := mirror.Requests("/keys/"); got != 1 {
+			t.Errorf("two pins asked for %d lists", got)
+		}
+		wantFile(t, must(open(t, repo, mirror).At(t.Context(), 1)), "a", "1")
+		if got := mirror.Requests("/keys/") - 1; got > 2 {
+			t.Errorf("opening a version asked for %d lists", got)
+		}
+	})
+}
+
+func TestAServerFetchesEveryKeyListInFewRoundTrips(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		mirror := repo.NewMirror()
+		for range 100 {
+			repo.Rotate()
+		}
+		repo.Publish(files{"a": "1"}, mirror)
+		o := options(t, repo)
+		pin(t, openWith(t, o, mirror), 1) // which leaves a gap in the state folder
+
+		const trip = 100 * time.Millisecond
+		mirror.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			time.Sleep(trip)
+			honest.ServeHTTP(w, r)
+		})
+		o.EveryKeyList = true
+		reader, began := openWith(t, o, mirror), time.Now()
+		pin(t, reader, 1)
+		if took := time.Since(began); took > 20*trip {
+			t.Errorf("it took %v", took)
+		}
+		for seq := uint64(1); seq <= 101; seq++ {
+			if reader.Chain().Note(seq) == nil {
+				t.Fatalf("it lacks list %d", seq)
+			}
+		}
+	})
+}
+
 func TestStaleHeartbeatGoesElsewhereThenWarns(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		frozen := repo.NewMirror()

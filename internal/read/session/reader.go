@@ -64,6 +64,8 @@ type Options struct {
 	Logger *slog.Logger
 	// ShareMemory gives all sessions one cache in memory, in place of one each.
 	ShareMemory bool
+	// EveryKeyList is for a server, which must pass all of them on. Others fetch only the newest.
+	EveryKeyList bool
 }
 
 // Reader opens sessions on one repository. It is safe for concurrent use, also
@@ -111,7 +113,7 @@ func Open(o Options) (*Reader, error) {
 	lastByte := silence.NewTransport(cmp.Or(metered.Transport, http.DefaultTransport))
 	metered.Transport = fetch.Transport(lastByte, 0)
 	o.HTTPClient = &metered
-	state, err := openState(o.StateDir, o.Repo)
+	state, err := openState(o.StateDir, o.Repo, o.EveryKeyList)
 	if err != nil {
 		return nil, err
 	}

@@ -43,11 +43,7 @@ func (m Remote) CatchUp(ctx context.Context, a wire.Announcement) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpWithin)
 	defer cancel()
 	r := m.reader
-	for r.state.chain().Seq() < a.KeySeq {
-		if r.fetchKeyList(ctx, m.Client, r.state.chain().Seq()+1) != nil {
-			break
-		}
-	}
+	_ = r.fetchKeyLists(ctx, m.Client, a.KeySeq) // its next announcement tells of them again
 	if a.Takedowns > r.KnownTakedowns().Serial {
 		if orders, err := r.askTakedowns(ctx, m.Client); err == nil {
 			_ = r.adoptTakedowns(orders) // they are in force even if they can't be saved

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/harborline/slipway/internal/base/config"
@@ -37,7 +38,7 @@ func StateDir(chosen string) (string, error) {
 // its root key:
 //
 //	roots/N   the highest signed roots seen; see [floor]
-//	keys-N    key list N, from 2 on
+//	keys-N    key list N, from 2 on; only the highest is needed
 //	mirrors   the newest mirror list
 //	takedowns the newest takedown orders
 //	latency   how quickly mirrors answered; see package serverset
@@ -46,20 +47,21 @@ func StateDir(chosen string) (string, error) {
 // Processes share the folder without any lock, so one that is suspended holds
 // up no other.
 type state struct {
-	dir string
+	dir       string
+	everyList bool // see [Options.EveryKeyList]
 
 	mu   sync.Mutex
 	keys *trust.Chain
-	// unsaved counts the last of its lists, which the disk has refused.
-	unsaved uint64
+	// unsaved numbers the last of its lists, which the disk has refused.
+	unsaved []uint64
 }
 
-func openState(chosen string, repo config.Repo) (*state, error) {
+func openState(chosen string, repo config.Repo, everyList bool) (*state, error) {
 	base, err := StateDir(chosen)
 	if err != nil {
 		return nil, err
 	}
-	s := &state{dir: filepath.Join(base, "repos", object.Sum([]byte(repo.Name + "\n" + repo.RootKey)).String()[:32])}
+	s := &state{dir: filepath.Join(base, "repos", object.Sum([]byte(repo.Name + "\n" + repo.RootKey)).String()[:32]), everyList: everyList}
 	if s.keys, err = repo.Chain(); err != nil {
 		return nil, err
 	}
@@ -73,7 +75,9 @@ func openState(chosen string, repo config.Repo) (*state, error) {
 
 func (s *state) path(name string) string { return filepath.Join(s.dir, name) }
 
-func (s *state) keyPath(seq uint64) string { return s.path("keys-" + strconv.FormatUint(seq, 10)) }
+const keysPrefix = "keys-"
+
+func (s *state) keyPath(seq uint64) string { return s.path(keysPrefix + strconv.FormatUint(seq, 10)) }
 
 func (s *state) chain() *trust.Chain {
 	s.mu.Lock()
@@ -85,21 +89,43 @@ func (s *state) chain() *trust.Chain {
 func (s *state) reloadKeys() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for {
-		path := s.keyPath(s.keys.Seq() + 1)
+	seq := s.keys.Seq() + 1
+	if !s.everyList {
+		newest, err := s.newestSavedKeys()
+		if err != nil {
+			return err
+		}
+		seq = max(seq, newest)
+	}
+	for ; ; seq++ {
+		path := s.keyPath(seq)
 		note, err := os.ReadFile(path)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		longer, err := s.keys.Extend(note)
+		longer, err := s.keys.SkipTo(seq, note)
 		if err != nil {
 			return fmt.Errorf("%s is damaged; delete it to fetch it again: %w", path, err)
 		}
 		s.keys = longer
-		s.unsaved = 0 // whoever saved it has saved those before
+		s.unsaved = nil // it has all their keys
 	}
+}
+
+func (s *state) newestSavedKeys() (newest uint64, _ error) {
+	entries, err := os.ReadDir(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	for _, entry := range entries {
+		if number, isList := strings.CutPrefix(entry.Name(), keysPrefix); isList {
+			seq, _ := strconv.ParseUint(number, 10, 64) // or it is a temporary file
+			newest = max(newest, seq)
+		}
+	}
+	return newest, err
 }
 
 // addKeyList verifies and saves key list seq, unless the chain has it by now.
@@ -109,12 +135,12 @@ func (s *state) addKeyList(seq uint64, note []byte) error {
 	if seq <= s.keys.Seq() {
 		return nil
 	}
-	longer, err := s.keys.Extend(note)
+	longer, err := s.keys.SkipTo(seq, note)
 	if err != nil {
 		return err
 	}
 	s.keys = longer
-	s.unsaved++
+	s.unsaved = append(s.unsaved, seq)
 	_ = s.saveKeysLocked() // a takedown under the new key can't wait for the disk
 	return nil
 }
@@ -127,8 +153,8 @@ func (s *state) saveKeys() error {
 }
 
 func (s *state) saveKeysLocked() error {
-	for ; s.unsaved > 0; s.unsaved-- {
-		seq := s.keys.Seq() + 1 - s.unsaved
+	for ; len(s.unsaved) > 0; s.unsaved = s.unsaved[1:] {
+		seq := s.unsaved[0]
 		if err := durable.WriteFile(s.keyPath(seq), s.keys.Note(seq), 0o644); err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"fmt"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +25,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // Store is the part of a *store.Store that a Board needs.
@@ -246,19 +247,13 @@ func (b *Board) forgetVoidVersions(s *State) {
 // wire.Client's KeyList. A list that can't be saved takes effect despite the error, or a
 // read-only disk would keep out the new key's takedowns. [Board.SaveKeyLists] tries again.
 func (b *Board) FetchKeyLists(ctx context.Context, seq uint64, fetch func(context.Context, uint64) ([]byte, error)) error {
-	for next := b.Chain().Seq() + 1; next <= seq; next++ {
-		note, err := fetch(ctx, next)
-		if err == nil {
-			err = b.heedKeyList(note)
+	return wire.EachKeyList(ctx, b.Chain().Seq()+1, seq, fetch, func(next uint64, note []byte) error {
+		err := b.heedKeyList(note)
+		if err == nil && b.Chain().Seq() < next {
+			return errors.New("got an earlier one")
 		}
-		if err != nil {
-			return fmt.Errorf("key list %d: %w", next, err)
-		}
-		if b.Chain().Seq() < next {
-			return fmt.Errorf("key list %d: got an earlier one", next)
-		}
-	}
-	return nil
+		return err
+	})
 }
 
 // PostRoot verifies a root and, if it is the newest so far, wakes the watchers.
