@@ -151,5 +151,13 @@ A backup names the witnesses of its day, so any change of them gives the disk a 
 - A mirror that boots in an outage gives 503 until the origin is back, unless it saw the outage before it stopped. That takes a clean stop, or up to 30 s.
 - A mirror that reboots while it is behind gives 503 until it has caught up if two of its four peers, or one of its sources, are down or have restarted meanwhile. 0.8.0 needed only one witness.
 
+**No rule keeps all three** of these: `/latest` never goes back; it follows within seconds when all of a mirror's peers are frozen; and peers vouch for any reboot in an outage. Take two histories, which begin with the mirror and its peers at version 1:
+
+1. The mirror loses power. The origin goes down. The mirror boots.
+2. Its disk is copied. Its peers are paused, and the origin publishes version 2, which the mirror must give. The origin goes down, the copy is restored, and the peers resume.
+
+The disk is the same in both, and so is all that the peers have heard. So the answer is the same, and only 503 is right in the second. To need most peers for each switch gives up the second promise, for as long as they are away. That is the commoner fault: relays are volunteers', and a region can lose them all.
+So the third gives way, but only where the two can't be told apart. A mirror that has seen the outage has left a pledge with its peers, which the second history lacks.
+
 **What remains.** A mirror can't wait for ever for witnesses that it has left. One that stays up, and is out of the mirror's reach from the backup to the restore, still vouches if the restored settings name it. So do the peers of a pledge, for a backup from that outage in a later one: our first version waited an hour for those, but a disaster often takes peers too. Each is told as soon as it can be, for 30 days.
 A single run with `--once`, and a mirror's very first version, don't wait for witnesses either.
