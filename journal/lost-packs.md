@@ -28,3 +28,8 @@ The bytes include the versions that were published meanwhile. These packs are sm
 
 ## The cost
 If the objects don't come, a version that was whole without them is offered later than before: by 28 s in this store, by the rule above. That also holds for a pack that is lost while the mirror runs, when 0.7.0 went on offering such versions.
+
+## In 0.9.0: the newest version is walked too
+
+The second option is now built, beside the third. The collector walks the newest version once for each loss, with no record of the nodes that it has seen, and stops at the first lost object or when the refetch ends. If it meets none, that version is offered while the rest wait.
+`TestTheNewestVersionIsOfferedDuringARefetchOnlyIfItIsWhole` shows it in the store, and `TestAMirrorThatCannotFetchALostPackOffersTheVersionsThatAreWhole` now allows a second, and no recount. The walk wasn't timed at 2 million files; it reads what a recount reads, and writes nothing.

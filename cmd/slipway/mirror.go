@@ -212,7 +212,11 @@ func printDiskNeeded(cmd *cobra.Command, settings mirror.Config) error {
 			return fail.As(fail.ErrUsage, "a disk limit of %v is too small, since a mirror of version %d needs at least %v: raise --disk-limit, or disk_limit in the config file",
 				limit, head.Version, least)
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "slipway: a disk limit of %v may do, but is below the most that a copy can take. It needs at least %v.\n", limit, least)
+		known := fmt.Sprintf("It needs at least %v.", least)
+		if least == 0 {
+			known = "Nothing tells how well this tree compresses; disk_bytes in another mirror's /status would."
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "slipway: a disk limit of %v may do, but is below the most that a copy can take. %s\n", limit, known)
 	}
 	return printResult(cmd,
 		map[string]uint64{"version": head.Version, "size": head.Size, "entries": head.Count, "disk_needed": uint64(needed)},

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/store"
 )
@@ -19,8 +20,15 @@ func DiskNeeded(root trust.Root) units.Bytes {
 
 // LeastDiskNeeded is what it takes at least to follow the repository from a version on, or 0 if no source can tell.
 // Compression and repeated content can save any share of a tree's size, so it goes by what the sources' stores take.
-// Those also hold the retained versions, as the mirror's will.
+// Those also hold the retained versions, as the mirror's will. One with stages or tags tells nothing.
 func (m *Mirror) LeastDiskNeeded(ctx context.Context, root trust.Root) units.Bytes {
+	if m.checkpoints.catchUp(ctx) != nil {
+		return 0
+	}
+	all, err := m.board.State().Checkpoint.Contents()
+	if err != nil || all.Revisions > 0 || slices.ContainsFunc(all.Tags, func(tag checkpoint.Tag) bool { return !tag.Deleted }) {
+		return 0
+	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	sources := m.sources.origins()

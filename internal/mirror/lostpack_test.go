@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
@@ -41,7 +42,7 @@ func TestAMirrorThatCannotFetchALostPackOffersTheVersionsThatAreWhole(t *testing
 		c := loseFirstVersion(t, u)
 		u.refuse(wire.PathObjects)
 		m := start(t, c)
-		eventually(t, "the whole version", func() bool { return m.status().Version == 2 })
+		time.Sleep(time.Second)
 		m.expect("/v/2/a/file", 200, noise(1, 100_000))
 		m.expect("/v/1/a/file", 503, nil)
 	})

@@ -40,7 +40,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 	}
 	s.discloser = &discloser{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, checkpoints: s.checkpointer, index: s.index, refs: s.refs,
-		unmarked: map[object.ID]bool{}, marking: map[object.ID]bool{}, ended: make(chan struct{}), broughtBy: newBroughtBy(),
+		unmarked: map[object.ID]bool{}, marking: map[object.ID]bool{}, ended: make(chan struct{}), broughtBy: newBroughtBy(), named: newNamed(),
 	}
 	s.refCounter = &refCounter{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, checkpoints: s.checkpointer,

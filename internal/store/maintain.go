@@ -58,6 +58,7 @@ func (gc *collector) collectLoop(ctx context.Context) error {
 			return err
 		}
 		gc.entries.limitRefetch(time.Now())
+		gc.offerNewestIfWhole(ctx)
 		err := gc.collect(ctx, quietSince)
 		if errors.Is(err, ErrClosed) || ctx.Err() != nil {
 			return err

@@ -46,11 +46,19 @@ type discloser struct {
 	// folders maps the IDs of the private nodes of those trees' folders to the *walk that came to each first.
 	// They are marked last, and asked for first.
 	folders sync.Map
+	// named has the private nodes that a public one names, if that was asked for during a walk. A walk goes
+	// in tree order, and a mirror asks for all of a node's children at once.
+	named *lru.Cache[object.ID, struct{}]
 }
 
 // newBroughtBy has room for many versions' pushes, in 3 MB.
 func newBroughtBy() *lru.Cache[object.ID, object.ID] {
 	cache, _ := lru.New[object.ID, object.ID](1 << 14) // fails only for a size below 1
+	return cache
+}
+
+func newNamed() *lru.Cache[object.ID, struct{}] {
+	cache, _ := lru.New[object.ID, struct{}](1 << 16) // fails only for a size below 1
 	return cache
 }
 
@@ -125,7 +133,8 @@ func (d *discloser) awaitDisclosure(id object.ID) (index.Item, error) {
 		d.listing.Unlock()
 		awaited = slices.DeleteFunc(awaited, (*walk).hasEnded)
 		found, err := d.index.Locate(id)
-		if _, listed := d.folders.Load(id); listed {
+		if _, listed := d.folders.Load(id); listed || d.named.Contains(id) {
+			d.nameChildren(id)
 			found.Private = false
 		}
 		if !found.Private || len(awaited) == 0 {
@@ -134,6 +143,19 @@ func (d *discloser) awaitDisclosure(id object.ID) (index.Item, error) {
 		select {
 		case <-ended:
 		case <-time.After(2 * time.Millisecond): // a long walk goes in tree order, as mirrors ask
+		}
+	}
+}
+
+// nameChildren lets the nodes beneath a public one be given before a walk has come to them.
+func (d *discloser) nameChildren(id object.ID) {
+	node, err := d.reader.storedNode(context.Background(), id)
+	if err != nil {
+		return // they wait for the walk
+	}
+	for ref := range node.Refs() {
+		if ref.Node && !d.entries.withdrawals().Covers(ref) {
+			d.named.Add(ref.ID, struct{}{})
 		}
 	}
 }
@@ -193,6 +215,9 @@ func (d *discloser) markTrees(w *walk, trees []object.ID) {
 		close(d.walks[1].oldest)
 	}
 	d.walks = slices.DeleteFunc(d.walks, func(other *walk) bool { return other == w })
+	if len(d.walks) == 0 {
+		d.named.Purge()
+	}
 	close(w.done)
 	close(d.ended)
 	d.ended = make(chan struct{})

@@ -195,3 +195,27 @@ func TestAnIndexFromBeforeStagesEndsNoEmbargo(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeOfADisclosedTreeDoesNotWaitForTheWalk(t *testing.T) {
+	t.Parallel()
+	options := onePack()
+	options.TakesUploads = true
+	s := open(t, options)
+	defer kill(s)
+	tr, staged := build(t, files{"z/y/large": noise(1, 600_000)}), build(t, files{"secret/file": noise(2, 3000)})
+	check(t, errors.Join(putAll(s, tr), putAll(s, staged)))
+	s.walks = []*walk{{done: make(chan struct{})}} // which has got no further than the top
+	s.folders.Store(tr.id, s.walks[0])
+	defer func() { s.walks = nil }()
+	for _, id := range slices.Backward(tr.nodes()) {
+		if id != tr.id && !s.named.Contains(id) {
+			t.Fatalf("node %v would wait", id)
+		}
+		if !s.IsPublic(id) {
+			t.Fatalf("node %v is private", id)
+		}
+	}
+	if slices.ContainsFunc(staged.nodes(), s.named.Contains) {
+		t.Error("another tree's node is public")
+	}
+}

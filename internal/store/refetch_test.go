@@ -88,3 +88,21 @@ func TestARefetchThatTakesTooLongEndsInARecount(t *testing.T) {
 	wantIncomplete(t, s)
 	wantOnly(t, s, damaged, whole)
 }
+
+func TestTheNewestVersionIsOfferedDuringARefetchOnlyIfItIsWhole(t *testing.T) {
+	t.Parallel()
+	s, _, damaged, _ := openWithoutNodes(t)
+	s.offerNewestIfWhole(ctx)
+	wantIncomplete(t, s, 1)
+	s.noteLostFrames()
+	wantIncomplete(t, s, 1, 2)
+	kill(s)
+
+	options := onePack()
+	options.Refetches = true
+	check(t, errors.Join(openWithNodesApart(t, options, damaged).Close(), options.FS.Remove("/data/store/packs/"+pack.Name(1))))
+	s = open(t, options)
+	defer kill(s)
+	s.offerNewestIfWhole(ctx)
+	wantIncomplete(t, s, 1)
+}

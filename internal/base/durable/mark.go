@@ -2,8 +2,10 @@ package durable
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"os"
+	"path/filepath"
 	"syscall"
 )
 
@@ -24,6 +26,19 @@ func MarkDir(dir string) (string, error) {
 		return "", fmt.Errorf("%s must be a directory that this user owns and others can't write to", dir)
 	}
 	return dir, nil
+}
+
+// MarkFile returns the path of a mark of some kind that belongs to a folder.
+func MarkFile(kind, folder string) (string, error) {
+	dir, err := MarkDir("")
+	if err == nil {
+		folder, err = filepath.Abs(folder)
+	}
+	if err != nil {
+		return "", err
+	}
+	key := sha256.Sum256([]byte(folder))
+	return filepath.Join(dir, fmt.Sprintf("%s-%x.mark", kind, key[:12])), nil
 }
 
 // DefaultMarkDir is in memory on Linux.

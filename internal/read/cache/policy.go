@@ -151,10 +151,14 @@ func (p *policy) newestNodes() (ids []object.ID) {
 
 // evict removes the entry that is least worth keeping. There must be one.
 func (p *policy) evict(now time.Time) entry {
+	var passed int64 // the bytes on probation that have been passed over, since they wait for a reader
 	for {
-		from := p.overfull(now)
+		from := p.overfull(passed)
 		at := p.entries[from].newer
 		switch e := &p.entries[at]; {
+		case from == probation && now.Sub(time.Unix(0, e.ahead)) < unsentGrace && passed < p.costs[probation] && p.costs[probation] <= p.cost()/2:
+			passed += e.cost
+			p.move(at, probation)
 		case from == probation && e.uses > 1: // the first use is the one that brought it
 			e.uses -= 2
 			p.move(at, proven)
@@ -171,8 +175,8 @@ func (p *policy) evict(now time.Time) entry {
 	}
 }
 
-// overfull returns the queue that must give up its oldest entry.
-func (p *policy) overfull(now time.Time) queue {
+// overfull returns the queue that must give up its oldest entry, when so many bytes on probation must stay.
+func (p *policy) overfull(passed int64) queue {
 	tenth := p.cost() / 10
 	if p.costs[nodes] > p.nodeTenths*tenth {
 		return nodes
@@ -180,11 +184,7 @@ func (p *policy) overfull(now time.Time) queue {
 	if p.costs[proven] == 0 {
 		return probation
 	}
-	share := tenth
-	if oldest := p.entries[p.entries[probation].newer]; now.Sub(time.Unix(0, oldest.ahead)) < unsentGrace {
-		share = 5 * tenth
-	}
-	if p.costs[probation] > share {
+	if p.costs[probation] > max(tenth, passed) {
 		return probation
 	}
 	return proven

@@ -37,6 +37,7 @@ const (
 // A Meter counts a server's traffic while it has a limit.
 type Meter struct {
 	path     string
+	spare    string // a file in memory, for while the disk takes nothing; or empty
 	replace  func(path string, value any) error
 	limit    atomic.Uint64
 	standing atomic.Pointer[Standing]
@@ -49,6 +50,9 @@ func Open(dir string, limit units.Bytes) (*Meter, error) {
 	m := &Meter{path: filepath.Join(dir, FileName), replace: durable.WriteJSON, retuned: make(chan struct{}, 1)}
 	if err := durable.ReadJSON(m.path, &m.ledger); err != nil && !errors.Is(err, fs.ErrNotExist) && limit > 0 {
 		return nil, fmt.Errorf("the month's traffic can't be read; delete %s to count from zero: %w", m.path, err)
+	}
+	if m.spare, _ = durable.MarkFile("traffic", dir); m.spare != "" {
+		_ = durable.ReadJSON(m.spare, &m.ledger) // there is one only if it is later
 	}
 	m.limit.Store(uint64(limit))
 	m.count(0, 0)
@@ -109,15 +113,26 @@ func (m *Meter) Run(ctx context.Context, traffic func() (sent, fetched uint64), 
 		if err == nil {
 			saved = m.ledger.Used
 		} else if !failing {
-			log.Warn("the month's traffic can't be saved, so a restart would forget some of it", "cause", err)
+			log.Warn("the month's traffic can't be saved, so a reboot would forget some of it", "cause", err)
 		}
 		savedAt, failing = time.Now(), err != nil
 	}
 }
 
-// save replaces the count's file. A server goes on sending while its disk is full, so then it writes
-// over the file instead, which is less than a sector and takes no new space.
+// save writes the count to the disk or, failing that, where it lasts until the host reboots.
 func (m *Meter) save() error {
+	err := m.saveOnDisk()
+	if m.spare != "" && err == nil {
+		_ = os.Remove(m.spare) // there is usually none
+	} else if m.spare != "" {
+		_ = durable.WriteJSON(m.spare, m.ledger) // the disk's failure is reported
+	}
+	return err
+}
+
+// saveOnDisk replaces the count's file. A server goes on sending while its disk is full, so then it writes
+// over the file instead, which is less than a sector and takes no new space.
+func (m *Meter) saveOnDisk() error {
 	if err := m.replace(m.path, m.ledger); !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
@@ -111,5 +112,24 @@ func TestHours(t *testing.T) {
 		if got != want {
 			t.Errorf("%q gives %q, not %q", text, got, want)
 		}
+	}
+}
+
+func TestTheCountOutlastsARestartOnADiskThatTakesNothing(t *testing.T) {
+	t.Setenv("SLIPWAY_MARK_DIR", t.TempDir())
+	dir := t.TempDir()
+	m, _ := Open(dir, 1e9)
+	m.replace = func(path string, _ any) error { return &os.PathError{Op: "write", Path: path, Err: syscall.ENOSPC} }
+	m.count(2e8, 0)
+	if m.save() == nil {
+		t.Fatal("it wrote over a file that isn't there")
+	}
+	for _, want := range []units.Bytes{2e8, 3e8} { // and then the disk has room again
+		again, err := Open(dir, 1e9)
+		if err != nil || again.Standing().Used != want {
+			t.Fatalf("a later process finds %+v, %v", again, err)
+		}
+		again.count(1e8, 0)
+		_ = again.save()
 	}
 }

@@ -42,8 +42,9 @@ func discard(object.Object) error { return nil }
 
 // A job is one publish, as it is being made.
 type job struct {
-	records []object.Record
-	changes []manifest.Change
+	records   []object.Record
+	changes   []manifest.Change
+	overwrite bool
 }
 
 func (j *job) add(path string, old manifest.Entry, from maker, serial int) error {
@@ -78,7 +79,7 @@ func (r *run) send(ctx context.Context, stage string, fill func(*job) error) err
 		}
 		rest = rest[count:]
 	}
-	_, err = r.client.Publish(ctx, control.Request{ID: ticket.ID, Stage: stage}, func(yield func(manifest.Change, error) bool) {
+	_, err = r.client.Publish(ctx, control.Request{ID: ticket.ID, Stage: stage, Overwrite: j.overwrite}, func(yield func(manifest.Change, error) bool) {
 		_ = slices.ContainsFunc(j.changes, func(c manifest.Change) bool { return !yield(c, nil) })
 	})
 	return err

@@ -1,5 +1,6 @@
 // Package landing times a large stage from its spread until a mirror serves it, on an origin that has a full-sized
 // tree and a long history. The nodes and the mirror share this machine, and fixes are published throughout.
+// [Age] checks what else such an origin and its mirror must still do.
 package landing
 
 import (
@@ -60,7 +61,20 @@ type run struct {
 }
 
 // Run prints a line for each phase, and last the seconds from the landing's start until the mirror serves it.
-func Run(ctx context.Context, o Options, out io.Writer) (err error) {
+func Run(ctx context.Context, o Options, out io.Writer) error {
+	return withCluster(ctx, o, out, func(r *run) error {
+		if err := r.inPhases(ctx, []phase{{"import", r.importTree}, {"ageing", r.age}, {"building", r.build}}); err != nil {
+			return err
+		}
+		if err := r.amongFixes(ctx, "spreading", r.spread); err != nil {
+			return err
+		}
+		return r.land(ctx)
+	})
+}
+
+// withCluster calls use while the servers of a new repository run.
+func withCluster(ctx context.Context, o Options, out io.Writer, use func(*run) error) (err error) {
 	r := &run{Options: o, out: out}
 	if r.dir, err = os.MkdirTemp(o.Disk, "landing"); err != nil {
 		return err
@@ -84,20 +98,23 @@ func Run(ctx context.Context, o Options, out io.Writer) (err error) {
 	if err := r.start(ctx); err != nil {
 		return err
 	}
-	for _, phase := range []struct {
-		name string
-		do   func(context.Context) error
-	}{{"import", r.importTree}, {"ageing", r.age}, {"building", r.build}} {
+	return use(r)
+}
+
+type phase struct {
+	name string
+	do   func(context.Context) error
+}
+
+func (r *run) inPhases(ctx context.Context, phases []phase) error {
+	for _, phase := range phases {
 		began := time.Now()
 		if err := phase.do(ctx); err != nil {
-			return fmt.Errorf("%s, with seed %d: %w", phase.name, o.Seed, err)
+			return fmt.Errorf("%s, with seed %d: %w", phase.name, r.Seed, err)
 		}
-		fmt.Fprintf(out, "%-10s %v; %s\n", phase.name, sample.Of(time.Since(began)), r.peaks())
+		fmt.Fprintf(r.out, "%-10s %v; %s\n", phase.name, sample.Of(time.Since(began)), r.peaks())
 	}
-	if err := r.amongFixes(ctx, "spreading", r.spread); err != nil {
-		return err
-	}
-	return r.land(ctx)
+	return nil
 }
 
 func (r *run) makeTemplates() (err error) {
