@@ -14,7 +14,17 @@ import (
 
 // addMirrorBehindCDN puts a mirror behind an nginx that takes only GET and caches by URL. It logs each answer to cdn.log.
 func (s *site) addMirrorBehindCDN() {
-	front, back := testport.Addr(s.t, "127.0.0.2"), testport.Addr(s.t, "127.0.0.3")
+	back := testport.Addr(s.t, "127.0.0.3")
+	url := "http://" + s.startCDN(back) + "/harborline"
+	s.sh("slipway grant mirror behind -o behind.key")
+	s.serve("slipway mirror --data behind --key behind.key --listen %s --advertise %s --redirect-by-hash", back, url)
+	s.mirrors = append(s.mirrors, url)
+	s.env = append(s.env, "CDN="+url)
+}
+
+// startCDN puts a plain nginx cache in front of an address, and returns its own.
+func (s *site) startCDN(back string) (front string) {
+	front = testport.Addr(s.t, "127.0.0.2")
 	s.write("nginx.conf", fmt.Sprintf(`
 		daemon off; master_process off; pid $W/nginx.pid; events {}
 		http {
@@ -25,11 +35,7 @@ func (s *site) addMirrorBehindCDN() {
 			server { listen %s; location / { limit_except GET { deny all; } proxy_pass http://%s; proxy_cache cdn; } }
 		}`, front, back))
 	s.serve("nginx -e /dev/null -c $W/nginx.conf")
-	url := "http://" + front + "/harborline"
-	s.sh("slipway grant mirror behind -o behind.key")
-	s.serve("slipway mirror --data behind --key behind.key --listen %s --advertise %s --redirect-by-hash", back, url)
-	s.mirrors = append(s.mirrors, url)
-	s.env = append(s.env, "CDN="+url)
+	return front
 }
 
 // cdnBytes returns what the CDN has sent of files and objects, from its cache and otherwise.

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -100,4 +102,16 @@ func TestWgetSplicesNothingAtACDNThatHidesItsRange(t *testing.T) {
 		s.wantExit(8, "", "cp begun daily.iso; wget -qc "+flags+" $LINK/daily.iso")
 		s.sh("rm daily.iso; wget -qc %s $LINK/daily.iso; cmp daily.iso tree/iso/daily.iso", flags)
 	}
+}
+
+func TestKnownACacheThatHidesARangeFromTheRedirectorSplicesADownload(t *testing.T) {
+	need(t, "curl", "nginx", "wget")
+	s := changedLinkSite(t)
+	front := s.startCDN(s.sh(`printf %%s "$LINK" | cut -d/ -f3 | tr -d '\n'`))
+	s.awaitOutput("2", "curl -fs http://%s/-/latest", front)
+	var fault error
+	if _, err := s.try("cp begun daily.iso; wget -qc http://%s/iso/daily.iso || exit 0; cmp daily.iso tree/iso/daily.iso", front); err != nil {
+		fault = errors.New("wget exits 0 with parts of two files")
+	}
+	testbug.Known(t, "cdn-that-hides-a-range-splices-a-download", fault)
 }

@@ -1,6 +1,7 @@
 package redirector
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -64,18 +65,19 @@ func TestDnfBesideAMissingRepositoryHasOneVersion(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()
 		s.replace("1", a, b)
-		for _, text := range []string{"2", "3", "4", "5", "6", "7"} {
-			first := s.get("/"+a, dnf...).body
-			s.replace(text, a, b)
+		var first string
+		for release := range 24 {
+			first = s.get("/"+a, dnf...).body
+			s.replace(fmt.Sprint(release+2), a, b)
+			time.Sleep(4 * time.Second) // it reads the lists
 			for range 4 {
 				s.wantStatus(http.StatusNotFound, "/missing/repodata/repomd.xml", dnf...)
 			}
-			time.Sleep(4 * time.Second)
 			s.wantBody(first, "/"+b, dnf...)
-			time.Sleep(20 * time.Second)
+			time.Sleep(time.Second)
 		}
-		if got := s.get("/"+a, dnf...).body; got < "4" {
-			t.Errorf("it still gets %s", got)
+		if first == "1" {
+			t.Error("it never moves")
 		}
 	})
 }

@@ -2,8 +2,6 @@ package peers
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -58,19 +56,5 @@ func TestATableKeepsToItsSize(t *testing.T) {
 	}
 	if len(table.flat) > 1000 || len(table.flat) < 800 || len(table.places) != len(table.flat) {
 		t.Errorf("it has %d slots and %d keys", len(table.flat), len(table.places))
-	}
-}
-
-func TestAVisitThatReleaseEightSavedKeepsItsVersion(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "visits")
-	line := fmt.Sprintf(`{"at":%q,"key":7,"promised":{"count":1,"node":2},"accepted":{"count":1,"node":2},"version":3,"quiet":5000,"stale":9,"round":[11]}`, time.Now().Format(time.RFC3339Nano))
-	if err := os.WriteFile(file, []byte(line), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	ledger := newLedger()
-	(&visitLog{path: file}).replay(ledger)
-	s, _ := ledger.peek(7)
-	if got := s.visit.Ask(visit.Request{Path: "b/InRelease", Role: visit.Entry}, visit.Offer{Version: 4}, s.visit.Last); got.Version != 3 {
-		t.Errorf("it goes on with version %d", got.Version)
 	}
 }

@@ -22,7 +22,9 @@ const (
 // judge takes a request that follows a silence, and has come so many times before since [Patience] ran out.
 func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int) verdict {
 	again, others := t.sort(r, changed)
-	rested := t.mayMove(min(leastQuiet(again), leastQuiet(others)))
+	// Several machines' requests pass for one's more easily while they keep coming.
+	unread := min(leastQuiet(again), leastQuiet(others))
+	rested := t.mayMove(unread) && (len(changed) == 1 || unread >= Moment)
 	polls := t.mayMove(quiet) && t.Round.comesAgain(r, quiet, asks)
 	switch {
 	case t.isOverdue(asks, quiet):

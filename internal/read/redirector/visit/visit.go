@@ -159,7 +159,7 @@ func (v Visit) Proxied(bytes int64, now time.Time) Visit {
 // only if the client has been given nothing else, or has since been refused it. Otherwise the visit keeps the lost one, and the command fails.
 func (v Visit) Lost(r Request, offer Offer, now time.Time) Visit {
 	v.Reads = slices.DeleteFunc(slices.Clone(v.Reads), func(read Read) bool {
-		return read.Path == r.Path || read.Quiet > Linger || read.Role == File && r.Role == File
+		return read.Path == r.Path || min(read.Quiet, v.Stale) > Linger || read.Role == File && r.Role == File
 	})
 	if len(v.Reads) == 0 {
 		return Visit{}.Ask(r, offer, now)

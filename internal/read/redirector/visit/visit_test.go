@@ -30,7 +30,7 @@ var lives = []struct {
 	{hard(life{name: "all that by a proxy", stalls: 0.2, others: 0.5, proxied: true}), 25, MaxStale},
 
 	{life{name: "shared, every 10 s", arrivals: 10 * second, publishes: 5 * minute, plain: true}, 10, 3 * minute},
-	{life{name: "shared, every 10 s, slowly", arrivals: 10 * second, publishes: 5 * minute, plain: true, slow: 1}, 200, MaxStale / 2},
+	{life{name: "shared, every 10 s, slowly", arrivals: 10 * second, publishes: 5 * minute, plain: true, slow: 1}, 150, MaxStale / 2},
 	{life{name: "shared, every second", arrivals: second, publishes: 5 * minute, plain: true}, 50, 3 * minute},
 	{life{name: "shared, every second, by a proxy", arrivals: second, publishes: 5 * minute, plain: true, proxied: true}, 50, 3 * minute},
 }
@@ -123,6 +123,21 @@ func TestAnAnswerThatIsOwedIsNoSilence(t *testing.T) {
 		c.newest++
 		c.want(want, c.entry(silence, "b"))
 	}
+}
+
+func TestALostVersionFailsASlowCommandButNotEveryLaterOne(t *testing.T) {
+	c := newClient(t, true)
+	c.entry(0, "a")
+	c.Visit = c.Sending("a/list", c.now)
+	c.newest++
+	try := func(after time.Duration) uint64 {
+		c.entry(after, "b")
+		c.Visit = c.Lost(Request{Path: "b/entry", Role: Entry}, c.offer(), c.now)
+		return c.Version
+	}
+	c.want(1, try(2*Linger))
+	c.want(1, try(Linger-second))
+	c.want(2, try(2*second))
 }
 
 func TestALookDoesNotKeepAVisit(t *testing.T) {

@@ -1,0 +1,55 @@
+package peers
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/testutil/testnet"
+)
+
+func TestAVisitThatReleaseEightSavedKeepsItsVersion(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "visits")
+	line := fmt.Sprintf(`{"at":%q,"key":7,"promised":{"count":1,"node":2},"accepted":{"count":1,"node":2},"version":3,"quiet":5000,"stale":9,"round":[11]}`, time.Now().Format(time.RFC3339Nano))
+	if err := os.WriteFile(file, []byte(line), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ledger := newLedger()
+	(&visitLog{path: file}).replay(ledger)
+	s, _ := ledger.peek(7)
+	if got := s.visit.Ask(visit.Request{Path: "b/InRelease", Role: visit.Entry}, visit.Offer{Version: 4}, s.visit.Last); got.Version != 3 {
+		t.Errorf("it goes on with version %d", got.Version)
+	}
+}
+
+func TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		dir := t.TempDir()
+		floor, err := OpenFloor(filepath.Join(dir, "floor"), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		g := New(Config{Floor: floor, VisitsFile: filepath.Join(dir, "visits")})
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { g.Run(ctx) })
+		for key := range Key(4) { // which fill more than one file
+			_, err := g.Update(ctx, key, func(v visit.Visit, newest uint64) visit.Visit {
+				return v.Ask(visit.Request{Path: "InRelease"}, visit.Offer{Version: newest}, time.Now())
+			})
+			g.log.syncing.Lock()
+			if err != nil || g.log.synced != uint64(key)+1 || g.log.listed != g.log.file {
+				t.Errorf("of %d writes %d are on the disk: %v", key+1, g.log.synced, err)
+			}
+			g.log.syncing.Unlock()
+			time.Sleep(visit.Linger)
+		}
+		stop()
+		running.Wait()
+	})
+}

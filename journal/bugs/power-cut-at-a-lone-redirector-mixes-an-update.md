@@ -1,0 +1,17 @@
+# A power cut at a lone redirector mixes an update
+
+State: fixed
+
+**Found by** the project's own manual, and reproduced by a model.
+
+**How it showed.** The redirector's machine lost power between a dnf's two repositories, and dnf exited 0 with two versions.
+
+**Cause.** The file of visits was never synced.
+
+**Fix.** By a model. A redirector with no peers syncs it before it answers. Requests that wait together share one sync.
+
+**Test.** `TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion` checks the order of the calls. Only the case cuts a disk's power.
+
+**Cost.** One sync's wait for each index and lone file, at a lone redirector. On a full disk it goes on without. Peers don't sync, so a power cut of all three at once still loses their last visits.
+
+**What failed.** On paper: keeping to the old version for two minutes after an unclean start needs no sync, but a stale visit may have been on a still older one.
