@@ -56,7 +56,7 @@ func (t *treeHandler) readInVisit(r *request) error {
 // hasWholeIndex reports whether a sharded index has a plain one beside it.
 func (t *treeHandler) hasWholeIndex(r *request) bool {
 	return slices.ContainsFunc([]string{"repodata.json.zst", "repodata.json"}, func(name string) bool {
-		entry, err := t.basisIn(r.Context(), t.offer.version(), path.Join(path.Dir(r.path), name))
+		entry, err := t.entryIn(r.Context(), t.offer.version(), path.Join(path.Dir(r.path), name))
 		return err == nil && entry.Kind == manifest.File
 	})
 }
@@ -124,23 +124,28 @@ func (t *treeHandler) offerOf(ctx context.Context, version uint64) visit.Offer {
 	return visit.Offer{Version: version, Differs: func(file string, older uint64) bool {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		old, errOld := t.basisIn(ctx, older, file)
-		next, errNext := t.basisIn(ctx, version, file)
-		return errOld != nil || errNext != nil || old.Kind != next.Kind || old.Sum != next.Sum || old.Kind == manifest.Dir && old.Tree != next.Tree
+		entry, differs := t.compare(ctx, file, older, version)
+		// A Release needn't give the hashes of its lists, and apt does without one.
+		if folder, name := path.Split(file); !differs && (name == "Release" || name == "InRelease" && entry.Kind == manifest.File) {
+			_, differs = t.compare(ctx, folder, older, version)
+		}
+		return differs
 	}}
 }
 
-// basisIn returns the entry on which a client relies once it has asked for a path. Without a Release, apt reads any list in the folder.
-func (t *treeHandler) basisIn(ctx context.Context, version uint64, file string) (manifest.Entry, error) {
+// compare returns what a path leads to in one version, and reports whether that may differ in another.
+func (t *treeHandler) compare(ctx context.Context, file string, one, other uint64) (_ manifest.Entry, differs bool) {
+	a, errA := t.entryIn(ctx, one, file)
+	b, errB := t.entryIn(ctx, other, file)
+	return a, errA != nil || errB != nil || a.Kind != b.Kind || a.Sum != b.Sum || a.Kind == manifest.Dir && a.Tree != b.Tree
+}
+
+func (t *treeHandler) entryIn(ctx context.Context, version uint64, file string) (manifest.Entry, error) {
 	root, err := t.offer.root(ctx, version)
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	entry, err := t.manifests.Find(ctx, root, file)
-	if folder, name := path.Split(file); err == nil && entry.Kind == manifest.Absent && name == "Release" {
-		return t.manifests.Find(ctx, root, folder)
-	}
-	return entry, err
+	return t.manifests.Find(ctx, root, file)
 }
 
 // answer delivers a file, and tells any visit of an answer that takes long or fails. Neither is a silence.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -95,15 +96,18 @@ func TestAnUnknownClientHasOneVersionOfEveryFileThroughALongSilence(t *testing.T
 	})
 }
 
-func TestAFlatRepositoryWithNoReleaseKeepsItsVisit(t *testing.T) {
-	simulate(t, func(s *site) {
-		s.start()
-		s.replace("1", "flat/Packages", "b/InRelease")
-		s.wantStatus(http.StatusNotFound, "/flat/Release", as(1)...)
-		s.wantBody("1", "/flat/Packages", as(1)...)
-		s.replace("2", "flat/Packages", "b/InRelease")
-		s.wantBody("1", "/b/InRelease", as(1)...)
-	})
+func TestAListThatNoReleaseVouchesForKeepsItsVisit(t *testing.T) {
+	for _, entry := range []string{"flat/Release", "Release", "a/InRelease"} {
+		simulate(t, func(s *site) {
+			list := path.Join(path.Dir(entry), "Packages")
+			s.start()
+			s.replace("1", list, "b/InRelease")
+			s.get("/"+entry, as(1)...)
+			s.wantBody("1", "/"+list, as(1)...)
+			s.replace("2", list, "b/InRelease")
+			s.wantBody("1", "/b/InRelease", as(1)...)
+		})
+	}
 }
 
 func TestAFileAndItsSignatureAgreeInEitherOrder(t *testing.T) {

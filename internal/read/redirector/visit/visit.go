@@ -37,7 +37,7 @@ const (
 	// pacman and micromamba ask for five. dnf 5 asks for three, and may do so to check their signatures again.
 	wideRound = 4
 	// These bound a visit's size. One that has read more than it can list has read [anything].
-	maxReads = 64
+	maxReads = 128
 	maxFiles = 4
 	maxOwed  = 8
 	maxPath  = 512
