@@ -55,6 +55,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [many-revisions](many-revisions.md) | How does a stage take 100,000 jobs? |
 | | [landing-ahead](landing-ahead.md) | How does a release of 250 GB land in a second? |
 | | [slow-publish](slow-publish.md) | How does a stage keep a publish's rules while the head moves? |
+| | [accepted-versions](accepted-versions.md) | How does a landing know what its authors had seen? |
+| | [reruns](reruns.md) | How is a takedown or a job known again? |
 | | [embargo](embargo.md) | How is a stage kept from the public, even by hash? |
 | | [copy-and-move](copy-and-move.md) | How are packages promoted with no content sent? |
 | | [tags](tags.md) | How is a version kept for years under one name? |

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -107,5 +108,27 @@ func TestAJobThatRevertsItsIDAgainSparesALaterVersion(t *testing.T) {
 	check(t, err)
 	if _, err := undo(); err == nil || job.head()["conf"] != file("new") {
 		t.Errorf("got %v, and the head holds %q", err, job.head())
+	}
+}
+
+// renumbering answers as an origin does whose recovery has merged a request into its own version.
+type renumbering struct{ Origin }
+
+func (o renumbering) BeginNamed(ctx context.Context, name string) (control.Ticket, error) {
+	ticket, err := o.Origin.BeginNamed(ctx, name)
+	ticket.NameUsed, ticket.Named = true, &control.Outcome{Version: trust.EpochSize + 1, Made: true}
+	return ticket, err
+}
+
+func TestAnIDThatARecoveryRenumberedIsNotReverted(t *testing.T) {
+	t.Parallel()
+	u := newRig(t).user(t)
+	u.mustTar("f=1")
+	_, err := u.run(nil, func(p *Publisher) error {
+		p.Origin = renumbering{p.Origin}
+		return p.RevertNamed(t.Context(), "job", Reversal{})
+	})
+	if !errors.Is(err, fail.ErrNotFound) || !strings.Contains(err.Error(), "a recovery has merged") {
+		t.Errorf("got %v", err)
 	}
 }

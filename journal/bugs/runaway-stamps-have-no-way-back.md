@@ -20,6 +20,9 @@ State: open
 Neither will do alone. Counted time would never let a slow clock be corrected, and one publisher's slow clock would backdate its files. Refusing a leap until the admin confirms it would stop publishing after every long outage.
 The cost: a publisher whose clock is still as slow as the leader's was at its start gets early stamps.
 
-**Still open:** most nodes *start* with clocks in the future; and [one path that changes twice a second](../shared-stamps.md), where waiting for the next second would make the racers of a build farm miss their 5 s.
+**Still open:** most nodes *start* with clocks up to a week in the future; and [one path that changes twice a second](../shared-stamps.md), where waiting for the next second would make the racers of a build farm miss their 5 s.
+
+**Beyond a week, no longer.** A publish is refused if the origin's time is over a week beyond both the publisher's clock and the head's stamp (`TestNodesThatStartInTheFutureDateNoFileThere`).
+So nodes that start in the future move no stamp by more than that. The cost: a publisher whose own clock is a week slow can't publish to a repository that has been quiet for a week.
 
 **The way back** was worked through again, and not built. A takedown withdraws the entries up to its stamp, so every order made meanwhile would also withdraw what is published after a lift. And a tool or cache that holds the future time may take each new index for older until that date. So a way back trades a wrong date for stale content.

@@ -1,0 +1,25 @@
+# A rerun is the same request
+
+Five of 0.8.0's losses came from a command that was run again and taken for a new one. A model weighed the options below by reading, and built only the chosen ones.
+
+## Takedowns
+
+| Option | Verdict |
+|---|---|
+| Name the version in every failure | Not enough: a killed command prints nothing. It is done too. |
+| **Save the version before sending** | Chosen, by path, stage and reason. Saving the hash would need a call that resolves a path, and an order by hash. |
+| Search the audit log for an order on that path | Reads the whole log before an urgent command, and misses a symlink that was moved to the mended file. |
+| **Look the path up in the retained versions** | Chosen, for a rerun on another machine. It lasts as long as the retention. |
+
+## Jobs' ids
+
+| An id is kept under | Verdict |
+|---|---|
+| The job's name, as in 0.8.0 | A rerun needs another name. |
+| Let a maker replace its job's key | Pipelines that put the attempt in the name would still land twice. |
+| The maker alone | A narrow job could use up or probe its siblings' ids, and a matrix of jobs with one id would be refused. |
+| The maker and the prefixes | Built first. A tester then ran a job again with a wider key, which 0.8.0 had known by its name. |
+| **Both that and the job's name** | Chosen, as two records, so that checkpoints, the index and recovery need nothing new. |
+
+Sharing ids brought a loss of its own, which a tester found within minutes: a rerun's answer rested on another key's revision, and went when that key was dropped.
+Staging the rerun as a revision of its own would bring back a file that had been taken out, and either drop would free the name. So the revision keeps up to eight more keys, and is revoked only with the last.
