@@ -45,7 +45,8 @@ func immutablePathsKeepTheirBytes(t *transaction) rule {
 				added = append(added, checkpoint.Tombstone{Path: checkpoint.HashPath(c.Path), Sum: c.New.Sum})
 			}
 		}
-		if err := ledger.CheckLinks(ctx, t.after); err != nil {
+		mayChange := func(path string) bool { return permits(t.Grant, manifest.Change{Path: path}) }
+		if err := ledger.CheckLinks(ctx, t.after, mayChange); err != nil {
 			return refuseRewrite(err)
 		}
 		t.result.Tombstones = ledger.Tombstones(t.Paths.Size(), t.result.Stamp)
@@ -92,8 +93,8 @@ func refuseRewrite(err error) error {
 		return err
 	}
 	if e.Through != "" {
-		return refuse(fail.ErrUsage, "nothing was published: %q is immutable, and the symlink %q would lead it to other bytes; "+
-			"give the symlink another name (slipway immutable lists the patterns)", e.Path, e.Through)
+		return refuse(fail.ErrUsage, "nothing was published: %q is immutable, and the symlink %q could lead it to other bytes; "+
+			"point it straight at a folder that has the same file, or give it another name (slipway immutable lists the patterns)", e.Path, e.Through)
 	}
 	instead := "other bytes"
 	if e.Symlink {

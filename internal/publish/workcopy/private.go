@@ -33,7 +33,7 @@ func (p Permissions) Hides(kind manifest.Kind, path string) bool {
 		return false
 	}
 	named := filename.KindOf(path)
-	return named == filename.Package || named == filename.Other && !filename.InSuite(path)
+	return named == filename.Package || named == filename.Other
 }
 
 // PrivatePaths are those of a source at and beneath which closed folders and files may be published.

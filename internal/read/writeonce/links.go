@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -15,22 +16,22 @@ import (
 // markName is the name of a deleted folder's mark, which no file or doubt can have.
 func markName(folder string) string { return folder + "//" }
 
-// folderMarks returns the marks of the deleted folders, if there is room.
-func (l *Ledger) folderMarks(size uint64) (marks []checkpoint.Tombstone) {
+// folderMarks returns the marks of the deleted folders, if there is room beside so many other tombstones.
+func (l *Ledger) folderMarks(size uint64, others int) (marks []checkpoint.Tombstone) {
 	for _, folder := range slices.Compact(slices.Sorted(slices.Values(l.folders))) {
 		if _, known := l.past.Tombstone(markName(folder)); !known {
 			marks = append(marks, checkpoint.Tombstone{Path: checkpoint.HashPath(markName(folder))})
 		}
 	}
-	if !fits(len(marks), size, filesSize) {
+	if !fits(len(marks)+others, size, filesSize) {
 		return nil
 	}
 	return marks
 }
 
 // CheckLinks follows the last change. It fails with a [RewriteError] if a new symlink, in the place of a
-// folder that has been deleted, leads a write-once path to other bytes.
-func (l *Ledger) CheckLinks(ctx context.Context, after manifest.Tree) error {
+// folder that has been deleted, leads a write-once path to other bytes, or may come to. mayChange says which paths are the publisher's.
+func (l *Ledger) CheckLinks(ctx context.Context, after manifest.Tree, mayChange func(path string) bool) error {
 	if len(l.links) == 0 {
 		return nil
 	}
@@ -45,7 +46,10 @@ func (l *Ledger) CheckLinks(ctx context.Context, after manifest.Tree) error {
 		}
 		first, _ := slices.BinarySearch(deleted, link+"/")
 		end, _ := slices.BinarySearch(deleted, link+"0") // which follows "/"
-		if err := l.checkLink(ctx, after, link, deleted[first:end]); err != nil {
+		if err := l.checkReplaced(ctx, after, link, deleted[first:end], mayChange); err != nil {
+			return err
+		}
+		if err := l.checkGiven(ctx, after, link); err != nil {
 			return err
 		}
 	}
@@ -61,27 +65,51 @@ func (l *Ledger) wasFolder(path string, gone map[string]bool) bool {
 	return false
 }
 
-// checkLink checks the paths that go with this change, and those that the link now gives, which may have gone long ago.
-func (l *Ledger) checkLink(ctx context.Context, tree manifest.Tree, link string, deleted []string) error {
-	folder, target, err := resolve(ctx, tree, link)
-	if err != nil || target.Kind != manifest.Dir {
+// checkReplaced checks the write-once paths that a link has taken the place of. Each must lead straight
+// to its file, or to nothing. No other file may then come there either.
+func (l *Ledger) checkReplaced(ctx context.Context, tree manifest.Tree, link string, deleted []string, mayChange func(string) bool) error {
+	if len(deleted) == 0 {
+		return nil
+	}
+	entry, err := tree.Find(ctx, link)
+	if err != nil {
 		return err
 	}
-	for _, path := range deleted {
-		if err := l.checkThrough(ctx, tree, link, path); err != nil {
+	folder := strings.TrimPrefix(path.Join("/", manifest.Parent(link), entry.Target), "/")
+	if found, _, err := resolve(ctx, tree, link); err != nil {
+		return err
+	} else if found != "" && found != folder { // another symlink is on the way, and may be repointed
+		return &RewriteError{Path: deleted[0], Through: link}
+	}
+	for _, name := range deleted {
+		behind := manifest.Join(folder, strings.TrimPrefix(name, link+"/"))
+		found, there, err := resolve(ctx, tree, name)
+		if err != nil {
 			return err
 		}
-		// If nothing is there yet, no later file may be other than this one.
-		behind := manifest.Join(folder, strings.TrimPrefix(path, link+"/"))
-		if _, known := l.tombstone(behind); !known && l.patterns.Binds(behind) {
-			_, there, err := resolve(ctx, tree, behind)
-			if err != nil {
-				return err
+		sum := l.deleted[name]
+		if there.Kind != manifest.Absent {
+			if found != behind || there.Sum != sum {
+				return &RewriteError{Path: name, Through: link}
 			}
-			if there.Kind == manifest.Absent {
-				l.deleted[behind] = l.deleted[path]
-			}
+			continue
 		}
+		if _, known := l.tombstone(behind); known || !l.patterns.Binds(behind) {
+			continue
+		}
+		if !mayChange(behind) {
+			return &RewriteError{Path: name, Through: link}
+		}
+		l.deleted[behind] = sum
+	}
+	return nil
+}
+
+// checkGiven checks the paths that a link now gives, which may have been deleted long ago.
+func (l *Ledger) checkGiven(ctx context.Context, tree manifest.Tree, link string) error {
+	_, target, err := resolve(ctx, tree, link)
+	if err != nil || target.Kind != manifest.Dir {
+		return err
 	}
 	for c, err := range manifest.Diff(ctx, tree.Nodes, object.ID{}, target.Tree) {
 		if err == nil {

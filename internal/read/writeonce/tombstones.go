@@ -54,7 +54,7 @@ func (l *Ledger) Tombstones(size uint64, stamp int64) (all []checkpoint.Tombston
 	for _, path := range slices.Sorted(maps.Keys(kept)) {
 		all = append(all, doubt(path, kept[path]))
 	}
-	return append(all, l.folderMarks(size)...)
+	return append(all, l.folderMarks(size, len(all))...)
 }
 
 // fitDoubts returns the time from which to doubt each path. Until those fit, it moves them up a folder, where they spare

@@ -37,7 +37,7 @@ func (a *archive) publish(files testrepo.Files) error {
 			return err
 		}
 	}
-	if err := ledger.CheckLinks(a.t.Context(), a.Tree(a.Head)); err != nil {
+	if err := ledger.CheckLinks(a.t.Context(), a.Tree(a.Head), func(path string) bool { return !manifest.Within(path, "theirs") }); err != nil {
 		return err
 	}
 	a.past = a.past.With(ledger.Tombstones(a.size, a.Head.Stamp), nil)
@@ -89,6 +89,9 @@ func TestAMassDeletionFitsInALogEntry(t *testing.T) {
 	for i := range 3 * maxAtOnce {
 		c := manifest.Change{Path: fmt.Sprintf("pool/%d/%d/a.iso", i%7, i), Old: manifest.Entry{Kind: manifest.File, Sum: object.Sum(nil)}}
 		testrepo.Must(0, ledger.Add(t.Context(), manifest.Tree{}, c))
+	}
+	for i := range maxAtOnce {
+		testrepo.Must(0, ledger.Add(t.Context(), manifest.Tree{}, manifest.Change{Path: fmt.Sprint("folder", i), Old: manifest.Entry{Kind: manifest.Dir}}))
 	}
 	if got := ledger.Tombstones(0, 5); len(got) != 7 || got[0] != doubt("pool/0", 5) {
 		t.Errorf("it leaves %d tombstones", len(got))
@@ -168,6 +171,9 @@ func TestASymlinkInAFoldersPlaceLeadsNoPathToOtherBytes(t *testing.T) {
 		"further down":       {[]testrepo.Files{{"43": gone}, {"43/x": "-> ../44/x"}}, true},
 		"repointed":          {[]testrepo.Files{{"43": "-> same"}, {"43": "-> 44"}}, true},
 		"filled afterwards":  {[]testrepo.Files{{"43": "-> empty"}, {"empty/x/net.iso": "2"}}, true},
+		"ahead of a folder":  {[]testrepo.Files{{"43": "-> later"}, {"later/x/net.iso": "2"}}, true},
+		"through another":    {[]testrepo.Files{{"current": "-> same"}, {"43": "-> current"}}, true},
+		"into another key's": {[]testrepo.Files{{"43": "-> theirs"}}, true},
 		"to the same bytes":  {[]testrepo.Files{{"43": "-> same"}}, false},
 		"to other names":     {[]testrepo.Files{{"43": "-> empty"}, {"empty/x/respin.iso": "2"}}, false},
 		"under another name": {[]testrepo.Files{{"43": gone}, {"current": "-> 44"}}, false},
