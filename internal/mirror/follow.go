@@ -390,7 +390,7 @@ func (m *Mirror) bestOffer(ctx context.Context) (best trust.SignedRoot) {
 
 // askHead returns the newest version that a source holds whole, and posts it.
 func (m *Mirror) askHead(ctx context.Context, source *wire.Client, fresh bool) (trust.SignedRoot, error) {
-	head, err := source.Head(ctx, fresh)
+	head, err := source.HeadWithPatch(ctx, fresh)
 	if err == nil {
 		err = m.board.FetchKeyLists(ctx, head.KeySeq, source.KeyList)
 	}

@@ -349,3 +349,18 @@ func TestAChainThatWouldFillTheDiskIsNotTaken(t *testing.T) {
 		}
 	})
 }
+
+func TestAVersionThatAPollBringsHasItsPatch(t *testing.T) {
+	simulateArchive(t, testcluster.Options{}, func(a *archive) {
+		r := a.follow(a.behind(a.Nodes[0].URL, func(_ http.ResponseWriter, r *http.Request) bool {
+			frozen := r.URL.Path == wire.PathWatch && r.URL.Query().Get("after") == "1"
+			if frozen {
+				<-r.Context().Done()
+			}
+			return frozen
+		}))
+		if got := a.receives(r, 1); got > patched {
+			a.t.Errorf("it took %d bytes", got)
+		}
+	})
+}

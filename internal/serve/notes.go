@@ -83,7 +83,7 @@ func (n *noteHandler) head(w *reply, r *http.Request, _ string) error {
 	head.Behind = state.Newest.Version > root.Version
 	head.Takedowns = state.Takedowns.Serial
 	head.Checkpoint = state.Checkpoint.Position()
-	if fresh {
+	if fresh || r.URL.Query().Has("patch") {
 		head.PatchNote = n.board.PatchNote(r.Context(), 0)
 	}
 	return w.sendJSON(r, head)

@@ -51,10 +51,19 @@ func (c *Client) String() string { return c.base }
 // Head returns the server's newest whole version. With fresh, an origin node
 // first makes sure that it is the newest acknowledged one; a mirror refuses.
 func (c *Client) Head(ctx context.Context, fresh bool) (Head, error) {
-	req := request{path: PathHead, versioned: true}
+	return c.head(ctx, fresh, url.Values{})
+}
+
+// HeadWithPatch is [Client.Head] for a caller that will fetch the version, and so needs [Head.PatchNote].
+func (c *Client) HeadWithPatch(ctx context.Context, fresh bool) (Head, error) {
+	return c.head(ctx, fresh, url.Values{"patch": {""}})
+}
+
+func (c *Client) head(ctx context.Context, fresh bool, query url.Values) (Head, error) {
 	if fresh {
-		req.query = url.Values{"fresh": {""}}
+		query.Set("fresh", "")
 	}
+	req := request{path: PathHead, query: query, versioned: true}
 	var head Head
 	err := c.do(ctx, req, decodeJSON(&head, MaxDocument))
 	return head, err

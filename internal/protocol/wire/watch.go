@@ -24,7 +24,7 @@ type Head struct {
 	// Takedowns is the serial of the server's takedown orders.
 	Takedowns  uint64              `json:"takedowns,omitempty"`
 	Checkpoint checkpoint.Position `json:"checkpoint,omitzero"`
-	// PatchNote is the newest patch note. Only a fresh head has it.
+	// PatchNote is the newest patch note. Only a fresh head has it, unless it is asked for.
 	PatchNote Note `json:"patch_note,omitempty"`
 }
 
