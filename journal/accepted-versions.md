@@ -40,3 +40,15 @@ On 0.8.0, 11 of its 16 runs fail: for landings that pass wrongly, false conflict
   The step's entry now counts unless the log shows that a landing has written the path since.
 - *The older models would notice the new rules.* Both passed unchanged. One copies the code's adding up, and the other never lands a part.
 - *A test of a race shows it.* The first check of a take-out's order read the log from the wrong end, and passed on 0.8.0.
+
+## Cost
+
+All of this release's changes up to then, against 0.8.0, in alternating runs on four cores of a machine whose load was twice its cores. The differences are within the noise.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| `farm staged --burst 200`: seconds to one version | 5.43, 6.53, 4.64 | 5.53, 5.94, 4.48 |
+| Its CPU seconds, with the lab and the builders | 26.1, 28.1, 19.0 | 25.7, 24.8, 21.4 |
+| `landing`, 20,000 of 100,000 files in 500 jobs: seconds to stage them | 8.86, 5.89 | 8.53, 5.79 |
+| Until the landing is acknowledged | 0.16, 0.23 | 0.13, 0.30 |
+| Until the mirror serves it | 0.65, 0.83 | 1.21, 0.74 |

@@ -25,7 +25,7 @@ type changeSeq = iter.Seq2[manifest.Change, error]
 func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 	if p.Revert != 0 {
 		p.draft.judge = p.newJudge(nil)
-		return p.openRevert(ctx)
+		return cmp.Or(p.takeSharedName(ctx), p.openRevert(ctx))
 	}
 	// A mirror may have kept it for longer, but the origin needs its content.
 	restored, err := p.acquire(ctx, p.Restores)
@@ -41,6 +41,9 @@ func (p *publication) openChanges(ctx context.Context, body io.Reader) error {
 		base = &root.Tree
 	}
 	if err := p.receiveChanges(ctx, body); err != nil {
+		return err
+	}
+	if err := p.takeSharedName(ctx); err != nil {
 		return err
 	}
 	if p.FromStage.Name != "" { // whose rehearsal needs the intent

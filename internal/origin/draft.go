@@ -222,7 +222,7 @@ func (d *draft) blameDamage(ctx context.Context, err error) error {
 // item returns the verdict for the log.
 func (d *draft) item() sequencer.Item {
 	verdict := state.Verdict{By: d.by, Publish: state.Publish{ID: d.ID, Name: d.Name, Digest: d.digest, Undoes: d.Undoes, UndoesIn: d.undoneFolders(), Landing: d.landing, Refusal: d.refusal}}
-	verdict.Segments = d.segments
+	verdict.Segments, verdict.Shared = d.segments, d.shared
 	if d.landing != nil && d.refusal == nil {
 		verdict.Landing = &state.Landing{StageRevision: d.landing.StageRevision, Count: d.landing.Count, Read: d.staged.ReadThrough()}
 	}

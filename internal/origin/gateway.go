@@ -200,7 +200,7 @@ func (g *gateway) lockRequest(ctx context.Context, by credential.Identity, id, n
 	if name == "" {
 		return unlockID, nil
 	}
-	unlockName, err := g.requests.Lock(ctx, requestKey{publisher: view(g.replica, func(s *state.State) string { return s.IDSpace(by) }), name: name})
+	unlockName, err := g.requests.Lock(ctx, requestKey{publisher: by.Name, name: name})
 	if err != nil {
 		unlockID()
 		return nil, err

@@ -18,10 +18,10 @@ type pastRequest struct {
 }
 
 // findRequest asks the state, and for an old name the record's index.
-func (r *replica) findRequest(ctx context.Context, by credential.Identity, id, name string) (past pastRequest) {
+func (r *replica) findRequest(ctx context.Context, by credential.Identity, id, name string, shared ...string) (past pastRequest) {
 	r.mu.RLock()
-	past.Result, past.decided = r.state.Decision(by, id, name)
-	keys := r.state.OldIDKeys(by, id, name)
+	past.Result, past.decided = r.state.Decision(by, id, name, shared...)
+	keys := r.state.OldIDKeys(by, id, name, shared...)
 	index := r.state.Record // its pending acts aren't read
 	r.mu.RUnlock()
 	if len(keys) == 0 {

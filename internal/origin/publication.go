@@ -42,6 +42,8 @@ type publication struct {
 	changes func(context.Context) changeSeq // set by openChanges; each call starts from the first change
 	draft   *draft
 	digest  string // see [publication.takeDigest]
+	// ownDigest is the same under the key's own name, and shared is as in [state.Publish].
+	ownDigest, shared string
 
 	// uploaded are those of the changes that bring content. The others are the expansion's, which may be nil.
 	uploaded   func(context.Context) changeSeq
@@ -92,6 +94,11 @@ func (p *publication) run(ctx context.Context, body io.Reader) state.Result {
 func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 	if err := p.openChanges(ctx, body); err != nil {
 		return p.failUnlessDecided(ctx, err)
+	}
+	if p.shared != "" {
+		if result, decided := p.earlierResult(ctx); decided {
+			return result
+		}
 	}
 	if p.Stage != "" {
 		return p.addToStage(ctx)
@@ -150,7 +157,7 @@ func (p *publication) yieldSlot() {
 
 // earlierResult returns the outcome of this request, if it is a retry of one that the log has decided.
 func (p *publication) earlierResult(ctx context.Context) (state.Result, bool) {
-	past := p.replica.findRequest(ctx, p.by, p.ID, p.Name)
+	past := p.replica.findRequest(ctx, p.by, p.ID, p.Name, p.shared)
 	p.segments = past.segments
 	return past.Result, past.decided
 }

@@ -26,7 +26,7 @@ func (p *publication) checkNew(ctx context.Context, now int64) error {
 	if !knownByDigest || onlySpreads || p.AllowUndo {
 		return view(p.replica, func(s *state.State) error { return s.CheckNewName(p.Name, now) })
 	}
-	reverted := view(p.replica, func(s *state.State) state.Reverted { return s.FindReverted(p.digest) })
+	reverted := p.findReverted()
 	if p.Undoes != "" && reverted.Version != 0 { // whatever it would change now was published after it
 		return fmt.Errorf("nothing was published, because this key made this very revert as version %d, and to repeat it would undo what was published since; "+
 			"if you mean that, give a new --id or --allow-undo", reverted.Version)
@@ -48,7 +48,7 @@ func (p *publication) checkNew(ctx context.Context, now int64) error {
 
 // awaitReverts lets the state reach the tip if this request has landed before, since the tip may have a revert of that.
 func (p *publication) awaitReverts(ctx context.Context) error {
-	if p.Name != "" || p.digest == "" || view(p.replica, func(s *state.State) uint64 { return s.FindReverted(p.digest).Version }) == 0 {
+	if p.Name != "" || p.digest == "" || p.findReverted().Version == 0 {
 		return nil
 	}
 	return p.gateway.sequencer.AwaitTip(ctx)
@@ -78,8 +78,56 @@ func (p *publication) takeDigest(ctx context.Context) error {
 	} else if err := p.writeAsked(ctx, hash); err != nil {
 		return err
 	}
-	p.digest = view(p.replica, func(s *state.State) string { return s.RequestDigest(p.by, hash.Sum(nil)) })
+	p.replica.mu.RLock()
+	defer p.replica.mu.RUnlock()
+	p.digest, p.ownDigest = p.replica.state.RequestDigests(p.by, hash.Sum(nil))
 	return nil
+}
+
+// takeSharedName works out what a job's request is known by under another key. That leaves out its files' bytes, and
+// the paths that have a hash in their names, since a job that is run again may make others. The changes have been received.
+func (p *publication) takeSharedName(ctx context.Context) error {
+	if p.by.Maker == "" || p.Name == "" {
+		return nil
+	}
+	paths := sha256.New()
+	fmt.Fprintf(paths, "%q %q %q %q %q\n", p.Scope, p.Stage, p.FromStage.Name, p.Undoes, p.UndoesIn)
+	if p.hasCopies() {
+		fmt.Fprint(paths, p.Intent.Copies.Digest())
+	}
+	if p.Undoes == "" { // or else its changes depend on the head
+		plain, hashed := false, sha256.New()
+		for c, err := range p.changes(ctx) {
+			if err != nil || !commit.MayRead(p.grant, c) { // which is refused, and must learn nothing of other jobs
+				return err
+			}
+			if c.New.Kind == manifest.Dir {
+				continue
+			}
+			if control.NamedByHash(c.Path) {
+				fmt.Fprintf(hashed, "%q", c.Path)
+				continue
+			}
+			fmt.Fprintf(paths, "%q", c.Path)
+			plain = true
+		}
+		if !plain {
+			paths.Write(hashed.Sum(nil))
+		}
+	}
+	p.shared = view(p.replica, func(s *state.State) string { return s.SharedName(p.by, p.Name, paths.Sum(nil)) })
+	return nil
+}
+
+// findReverted tells of the last request that asked for the same, and made a version.
+func (p *publication) findReverted() state.Reverted {
+	return view(p.replica, func(s *state.State) state.Reverted {
+		found := s.FindReverted(p.digest)
+		if found.Version == 0 && p.ownDigest != p.digest {
+			return s.FindReverted(p.ownDigest)
+		}
+		return found
+	})
 }
 
 // Release 0.7.0 kept what a request with copies asked for in this many characters of its digest, and its sources' content in the rest.
@@ -88,9 +136,9 @@ const askedLength = 12
 // asksTheSame compares the request with an earlier one's digest, whatever the sources of its copies hold.
 func (p *publication) asksTheSame(digest string) bool {
 	if p.hasCopies() && p.digest != "" {
-		return strings.HasPrefix(digest, p.digest[:askedLength])
+		return strings.HasPrefix(digest, p.digest[:askedLength]) || strings.HasPrefix(digest, p.ownDigest[:askedLength])
 	}
-	return digest != "" && digest == p.digest
+	return digest != "" && (digest == p.digest || digest == p.ownDigest)
 }
 
 func (p *publication) writeAsked(ctx context.Context, w io.Writer) error {
@@ -125,7 +173,7 @@ func (p *publication) answerRepeat(ctx context.Context, body io.Reader, earlier 
 		return state.Result{Err: err}
 	}
 	if saved && p.asksTheSame(earlier.Digest) {
-		if err := p.second(earlier.Outcome); err != nil {
+		if err := p.second(ctx, earlier.Outcome); err != nil {
 			return state.Result{Err: err}
 		}
 	}
@@ -136,12 +184,18 @@ func (p *publication) answerRepeat(ctx context.Context, body io.Reader, earlier 
 	return earlier
 }
 
-// second keeps a revision that a job's rerun is answered with from being dropped with the first run's key.
-func (p *publication) second(earlier control.Outcome) error {
-	if earlier.Staged == nil || earlier.LandedIn != 0 || !earlier.Made || p.DryRun || !view(p.replica, func(s *state.State) bool { return s.NeedsSecond(p.by, *earlier.Staged) }) {
+// second gives a job's key the request that an earlier run made under another.
+func (p *publication) second(ctx context.Context, earlier control.Outcome) error {
+	if p.shared == "" { // its own name has answered it
+		if err := p.takeSharedName(ctx); err != nil {
+			return err
+		}
+	}
+	request := state.Second{ID: p.ID, Name: p.Name, Shared: p.shared}
+	if p.shared == "" || p.DryRun || !view(p.replica, func(s *state.State) bool { return s.NeedsSecond(p.by, request, earlier) }) {
 		return nil
 	}
-	err := p.gateway.propose(state.Command{By: p.by, Second: &state.Second{ID: p.ID, Name: p.Name}}).Err
+	err := p.gateway.propose(state.Command{By: p.by, Second: &request}).Err
 	if errors.Is(err, state.ErrStale) {
 		return &control.RetryError{Reason: "the job's earlier revision has just been dropped"}
 	}

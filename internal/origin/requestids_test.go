@@ -98,26 +98,34 @@ func TestARequestThatIsKeptOpenKeepsItsUpload(t *testing.T) {
 	})
 }
 
-func TestAJobKeepsItsIDsUnderAKeyWithOtherPrefixes(t *testing.T) {
+func TestAJobIsKnownAgainByItsIDAndItsPaths(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"first": "version"})
 		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
 		defer maker.Close()
-		run := func(job, prefix, path string) control.Outcome {
+		// run also returns the version that the key would revert by its id.
+		run := func(job, prefix string, content files) (_ control.Outcome, own uint64) {
 			key := t.TempDir() + "/key"
 			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{Prefixes: []string{prefix}, TTL: new(time.Minute)}, key))
 			defer time.Sleep(2 * time.Minute)
-			return testrepo.Must(change{Request: request{Name: "build-7"}, Files: files{path: "bad"}}.Send(t.Context(), c.Client(key)))
+			outcome := testrepo.Must(change{Request: request{Name: "build-7", TakesRebuilt: true}, Files: content}.Send(t.Context(), c.Client(key)))
+			return outcome, cmp.Or(testrepo.Must(c.Client(key).BeginNamed(t.Context(), "build-7")).Named, new(control.Outcome)).Version
 		}
-		first := run("job", "pool/arm", "pool/arm/bad")
-		testrepo.Must(change{Request: request{Revert: first.Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		for _, again := range []control.Outcome{run("job", "pool", "pool/arm/bad"), run("retry", "pool/arm", "pool/arm/bad")} {
-			if !again.Repeated || again.Version != first.Version {
-				t.Errorf("a rerun made version %d", again.Version)
+		for _, arch := range []string{"arm", "x86"} { // siblings, with one id and the same prefixes
+			path := "pool/" + arch + "/bad"
+			first, own := run(arch, "pool", files{path: "bad"})
+			if first.Repeated || own != first.Version {
+				t.Fatalf("%s got version %d, and would revert %d", arch, first.Version, own)
 			}
-		}
-		if other := run("other", "pool/x86", "pool/x86/bad"); other.Repeated {
-			t.Error("a job with other prefixes and another name can't use the id")
+			testrepo.Must(change{Request: request{Revert: first.Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+			for _, rerun := range []struct {
+				job, prefix, content string
+				own                  uint64
+			}{{arch, "pool/" + arch, "bad", own}, {arch + "-2", "pool/" + arch, "bad", own}, {arch + "-3", "pool", "rebuilt", 0}} {
+				if again, own := run(rerun.job, rerun.prefix, files{path: rerun.content}); !again.Repeated || again.Version != first.Version || own != rerun.own {
+					t.Errorf("%s got version %d, and would revert %d", rerun.job, again.Version, own)
+				}
+			}
 		}
 	})
 }

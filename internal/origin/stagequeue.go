@@ -198,7 +198,7 @@ func (g *stageGroup) admit(a *addition) (size int) {
 		a.outcome <- result
 		return 0
 	}
-	verdict := state.Addition{By: a.by, ID: a.ID, Name: a.Name, Message: a.Message, Segments: a.segments}
+	verdict := state.Addition{By: a.by, ID: a.ID, Name: a.Name, Message: a.Message, Segments: a.segments, Shared: a.shared}
 	err := g.judge(a, &verdict)
 	if _, refused := errors.AsType[commit.Refusal](err); refused {
 		verdict.Refusal = describeRefusal(err)

@@ -34,6 +34,9 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 		return trust.Order{}, fail.As(fail.ErrUsage, "the reason must have 1 to %d bytes", trust.MaxReason)
 	}
 	path, file, err := s.findNamed(ctx, request)
+	if err == nil && request.StillIn != 0 {
+		err = s.refuseChanged(ctx, request, file)
+	}
 	if err == nil && request.Newest {
 		err = s.refuseMended(ctx, request, file)
 	}

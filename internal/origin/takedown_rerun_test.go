@@ -36,14 +36,17 @@ func TestATakedownThatIsRunAgainSparesAMendedFile(t *testing.T) {
 				if _, err := run(own, fail.As(fail.ErrUnavailable, "no report")); !errors.Is(err, fail.ErrUnavailable) || !strings.HasSuffix(err.Error(), flag) {
 					t.Fatalf("the first run gave %v", err)
 				}
-				mended := put("mended")
-				if order, err := run(own, nil); err != nil || order.ID != 1 {
-					t.Errorf("the second run gave order %d, and %v", order.ID, err)
+				if order, _ := run(own, fail.ErrUnavailable); order.ID != 1 {
+					t.Errorf("the second run gave order %d", order.ID)
 				}
-				for _, stateDir := range []string{own, t.TempDir(), ""} {
+				mended := put("mended")
+				for _, stateDir := range []string{own, own, t.TempDir(), ""} {
 					_, err := run(stateDir, nil)
 					wantError(t, err, fail.ErrConflict)
 				}
+				check(t, c.Admin.Lift(t.Context(), 1)) // so that only the state folder tells of the first run
+				_, err := run(own, nil)
+				wantRefusal(t, err, flag+" to finish that")
 				if stage == "" {
 					asked.Version = mended.Version
 				} else {

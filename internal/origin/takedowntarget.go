@@ -54,6 +54,17 @@ func (s *adminService) findFile(ctx context.Context, path string, version uint64
 	return resolved, file, err
 }
 
+// refuseChanged refuses to guess whether a command finishes an earlier run, or means the path's new file.
+func (s *adminService) refuseChanged(ctx context.Context, request control.Takedown, file manifest.Entry) error {
+	newest := request.At(request.StillIn)
+	_, now, err := s.findNamed(ctx, newest)
+	if errors.Is(err, fail.ErrNotFound) || now.Sum == file.Sum { // with no new file there is only the old one to mean
+		return nil
+	}
+	return cmp.Or(err, fail.As(fail.ErrConflict, "conflict: nothing was taken down, because %q has changed since an unfinished run of this command; "+
+		"give %s to finish that, or %s to take down what it has now", request.Path, request.Flag(), newest.Flag()))
+}
+
 // refuseMended refuses a bare path whose file has replaced one that is taken down. Erasing can't be undone,
 // and that is just what a command finds when it is run again after the file was mended.
 func (s *adminService) refuseMended(ctx context.Context, request control.Takedown, file manifest.Entry) error {

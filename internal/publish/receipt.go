@@ -35,8 +35,8 @@ type receipt struct {
 	Repository string `json:"repository,omitempty"` // a hash of its root key
 	Publisher  string `json:"publisher,omitempty"`
 	Revert     bool   `json:"revert,omitempty"`
-	// IDSpace is the ticket's, if the request has a name.
-	IDSpace string `json:"id_space,omitempty"`
+	// Job is the ticket's.
+	Job string `json:"job,omitempty"`
 	// Terms is the digest of what Changes leaves out and the result may yet depend on.
 	Terms object.ID `json:"terms,omitzero"`
 	// Landed is set by a later run with other changes, for the retry yet to come.
@@ -58,7 +58,7 @@ type receiptOutbox struct {
 	adopted bool
 	// superseded are the receipts of the same changes with no id, which go once this request has landed.
 	superseded []string
-	idSpace    string // as in [receipt]
+	job        string // as in [receipt]
 }
 
 // runOnce publishes a source that has no record.
@@ -90,9 +90,7 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, d *dr
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	defer turn.Close()
-	if box.Request.Name != "" {
-		box.idSpace = ticket.IDSpace
-	}
+	box.job = ticket.Job
 	earlier, err := box.settleOrphans(ctx, dir, digests, ticket.Version)
 	if err != nil {
 		return nil, err
@@ -108,7 +106,7 @@ func (box *receiptOutbox) save(ctx context.Context, ticket control.Ticket, d *dr
 	path := filepath.Join(dir, workcopy.ShortHash(ticket.ID)+".json")
 	r := receipt{
 		Format: receiptFormat, Request: ticket.ID, Changes: digests.own, Terms: digests.terms,
-		Repository: workcopy.ShortHash(box.Repo.RootKey), Publisher: ticket.Publisher, IDSpace: box.idSpace, Revert: box.reversal != nil,
+		Repository: workcopy.ShortHash(box.Repo.RootKey), Publisher: ticket.Publisher, Job: box.job, Revert: box.reversal != nil,
 	}
 	if err := durable.WriteJSON(path, r); err != nil {
 		return nil, err
@@ -254,7 +252,7 @@ func (box *receiptOutbox) readOtherKeysReceipt(path string, digests requestDiges
 	if r.Repository != workcopy.ShortHash(box.Repo.RootKey) {
 		return receipt{}, nil
 	}
-	if box.idSpace != "" && r.IDSpace == box.idSpace && digests.match(r) { // an earlier run of this job, whose name the origin knows
+	if box.job != "" && r.Job == box.job && digests.match(r) { // an earlier run of this job, whose name the origin knows
 		r.Landed = nil
 		return r, nil
 	}

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** [The first fix](retried-job-with-its-own-key-undoes-a-revert.md) kept new ids only under the maker and the prefixes.
 
-**Fix.** They are kept under the job's name too.
+**Fix.** They are kept under the job's name too, and the prefixes no longer count.
 
-**Test.** `TestAJobKeepsItsIDsUnderAKeyWithOtherPrefixes`. The case failed before, and passes.
+**Test.** `TestAJobIsKnownAgainByItsIDAndItsPaths`. The case failed before, and passes.
 
 **Cost.** A second record for each.

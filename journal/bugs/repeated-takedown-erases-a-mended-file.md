@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The command looked the path up afresh at each run, and only one of its four ways to exit 6 gave the advice.
 
-**Fix.** It saves the version or revision in the state folder before it sends, uses that on a rerun, and names it with every failure. For a rerun on another machine, the origin refuses a bare path that had a taken-down file in a retained version. See [the design](../reruns.md).
+**Fix.** It saves the version or revision in the state folder before it sends, refuses a rerun if the path has changed since, and names it with every failure. For a rerun on another machine, the origin refuses a bare path that had a taken-down file in a retained version. See [the design](../reruns.md).
 
 **Test.** `TestATakedownThatIsRunAgainSparesAMendedFile`, for a version and for a stage. The case failed before, and passes.
 

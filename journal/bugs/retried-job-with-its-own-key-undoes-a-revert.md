@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Ids and digests were kept by the key's name.
 
-**Fix.** A job's id is kept under its maker and its prefixes, and also under its own name. Digests are kept under the maker. See [the design](../reruns.md).
+**Fix.** A job's id is also kept under its maker and its paths. Digests are kept under the maker. See [the design](../reruns.md).
 
-**Test.** `TestLandingsIDsAndEmbargoesAgainstAModel` and `TestAJobKeepsItsIDsUnderAKeyWithOtherPrefixes`.
+**Test.** `TestLandingsIDsAndEmbargoesAgainstAModel` and `TestAJobIsKnownAgainByItsIDAndItsPaths`.
 
-**Cost.** Jobs of one maker and prefixes can no longer use one id for different changes. A job's id takes two of the 20,000 latest decisions. An id from 0.8.0 is found only under the job's own name.
+**Cost.** A rerun under another name is not known again if it has other paths, apart from those with a hash in their names. Two jobs of one maker can no longer use one id for the very same paths. A job's id takes two of the 20,000 latest decisions. An id from 0.8.0 is found only under the job's own name.

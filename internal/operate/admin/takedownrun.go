@@ -17,13 +17,14 @@ import (
 )
 
 // RunTakedown gives an order, and then calls report. A run that doesn't get to the end leaves its version or
-// revision in a state folder, if there is one. So the same command finds the same file, whatever the path has by then.
+// revision in a state folder, if there is one. The same command then takes down the same file, or refuses if the path has another.
 func (a *Admin) RunTakedown(ctx context.Context, stateDir string, asked control.Takedown, report func(trust.Order) error) error {
 	receipt := a.receiptOf(stateDir, asked)
-	request, resumed, err := receipt.complete(asked)
-	if err == nil {
-		request, err = a.Resolve(ctx, request)
+	request, err := a.Resolve(ctx, asked)
+	if err != nil {
+		return err
 	}
+	request, resumed, err := receipt.resume(request)
 	if err != nil {
 		return err
 	}
@@ -36,6 +37,8 @@ func (a *Admin) RunTakedown(ctx context.Context, stateDir string, asked control.
 	switch {
 	case err == nil, refused && !resumed:
 		receipt.remove()
+		return err
+	case refused && errors.Is(err, fail.ErrConflict):
 		return err
 	case refused:
 		return fmt.Errorf("%w; an unfinished run of this command chose %s, so check what the path has now, and name its version or revision", err, request.Flag())
@@ -54,9 +57,9 @@ func (a *Admin) receiptOf(stateDir string, asked control.Takedown) takedownRecei
 	return takedownReceipt(filepath.Join(stateDir, "unfinished-takedowns", command.String()+".json"))
 }
 
-// complete returns the saved request in place of one that names no version or revision.
-func (file takedownReceipt) complete(asked control.Takedown) (_ control.Takedown, resumed bool, _ error) {
-	if file == "" || asked.Version != 0 || asked.Stage.Revision != 0 {
+// resume returns the saved request in place of one for which the admin named no version or revision.
+func (file takedownReceipt) resume(asked control.Takedown) (_ control.Takedown, resumed bool, _ error) {
+	if file == "" || !asked.Newest {
 		return asked, false, nil
 	}
 	var saved control.Takedown
@@ -66,7 +69,7 @@ func (file takedownReceipt) complete(asked control.Takedown) (_ control.Takedown
 	case err != nil:
 		return asked, false, fail.As(fail.ErrUsage, "an unfinished run of this command may have chosen another file, so name the version or revision: %w", err)
 	}
-	slog.Warn("an earlier run of this command didn't finish, so this one takes down the same file", "as_with", saved.Flag())
+	saved.StillIn = max(asked.Version, asked.Stage.Revision)
 	return saved, true, nil
 }
 

@@ -140,7 +140,7 @@ func (c Condition) refusal(path string) error {
 		synced:   "its --sync lacks that; stage it again with the newest --base",
 		checked:  "its --check has not seen that; run checkout in its tree, and stage it again with --check",
 		listed:   "its incremental tar lists that otherwise; stage a plain tar with --sync",
-		wholeSet: "--overwrite would mix its working copy's changes with that; run checkout in that tree, stage it again, and land without --overwrite",
+		wholeSet: "--overwrite would mix its working copy's changes with that; take the paths that conflict out with stage remove, run checkout in that tree, stage it again, and land without --overwrite",
 	}
 	cause := "a version"
 	if c.Kind == synced && c.EarlierEnded {

@@ -120,8 +120,10 @@ type Publish struct {
 	Patterns int `json:"patterns,omitempty"`
 	// Segments is how many the record had when Name was sought in its index, if it was.
 	Segments uint64 `json:"segments,omitempty"`
-	// Digest is its [State.RequestDigest]. It needs [Version7].
+	// Digest is as from [State.RequestDigests]. It needs [Version7].
 	Digest string `json:"digest,omitempty"`
+	// Shared is its [State.SharedName], if it has one.
+	Shared string `json:"shared,omitempty"`
 	// Undoes is as in [control.Request].
 	Undoes string `json:"undoes,omitempty"`
 	// UndoesIn are the folders to which it was held, if any.

@@ -152,14 +152,14 @@ func (q *requests) noteIndexed(through uint64) {
 }
 
 // OldIDKeys returns the keys under which the index may have a request's outcome. There are none if [State.Decision] is enough.
-func (s *State) OldIDKeys(by credential.Identity, id, name string) (keys []string) {
+func (s *State) OldIDKeys(by credential.Identity, id, name string, shared ...string) (keys []string) {
 	q := &s.Requests
 	if q.Old == nil || name == "" || q.byDigest[digest(by.Name, "id", id)] != nil {
 		return nil
 	}
-	for _, key := range s.nameKeys(by, name) {
+	for _, key := range nameKeys(by, name, shared) {
 		if known := q.byDigest[key]; known != nil && s.holdsName(known) {
-			return nil
+			return keys
 		} else if known == nil && q.Spent.Has(key, false) {
 			keys = append(keys, indexKey(key))
 		}
@@ -168,8 +168,8 @@ func (s *State) OldIDKeys(by credential.Identity, id, name string) (keys []strin
 }
 
 // missedOldID reports whether the index may have gained a name since the record had so many segments.
-func (s *State) missedOldID(by credential.Identity, id, name string, segments uint64) bool {
-	return segments != s.Record.Segments && len(s.OldIDKeys(by, id, name)) > 0
+func (s *State) missedOldID(by credential.Identity, id, name, shared string, segments uint64) bool {
+	return segments != s.Record.Segments && len(s.OldIDKeys(by, id, name, shared)) > 0
 }
 
 // OldDecision is the answer to a request whose name the index has.

@@ -22,9 +22,9 @@ func NextStamp(head trust.Root, now int64) int64 { return max(now, head.Stamp+1)
 
 // Decision is the leader's answer to a request that it need not work out: one that has been
 // decided, or one that was begun before a recovery. The latter was read against a head that may
-// be lost, and [control.ErrIncomplete] has its publisher settle it and begin again.
-func (s *State) Decision(by credential.Identity, id, name string) (_ Result, known bool) {
-	result, known := s.decision(by, id, name)
+// be lost, and [control.ErrIncomplete] has its publisher settle it and begin again. Shared is from [State.SharedName].
+func (s *State) Decision(by credential.Identity, id, name string, shared ...string) (_ Result, known bool) {
+	result, known := s.decision(by, id, name, shared...)
 	if !known && !strings.HasSuffix(id, s.epochSuffix()) {
 		return Result{Err: fail.As(control.ErrIncomplete, "the origin has been recovered since this publish began")}, true
 	}
@@ -33,8 +33,8 @@ func (s *State) Decision(by credential.Identity, id, name string) (_ Result, kno
 
 // decision returns what became of a request, or of an earlier one with its
 // name. A request that it doesn't know is still open.
-func (s *State) decision(by credential.Identity, id, name string) (_ Result, known bool) {
-	r, repeated, err := s.find(by, id, name)
+func (s *State) decision(by credential.Identity, id, name string, shared ...string) (_ Result, known bool) {
+	r, repeated, err := s.find(by, id, name, shared...)
 	switch {
 	case err != nil:
 		return Result{Err: err}, true
@@ -63,13 +63,13 @@ func (s *State) resultOf(r *decision, repeated bool) Result {
 // changed since the leader looked: whether the request is decided, the head, and the
 // publisher's grant. Every outcome but [ErrStale] is recorded, so a retry gets the same one.
 func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result {
-	if result, known := s.decision(by, p.ID, p.Name); known {
+	if result, known := s.decision(by, p.ID, p.Name, p.Shared); known {
 		return result
 	}
 	head := s.Head()
 	otherBasis := p.Basis != nil && *p.Basis != Basis{head.Tree, head.Stamp}
 	otherOrders := p.Takedowns != s.takedowns.Serial || p.Patterns != len(s.checkpoint.Immutable())
-	if p.Head != head.Version || otherBasis || otherOrders || s.missedOldID(by, p.ID, p.Name, p.Segments) || s.missedTakeOut(p.Landing) {
+	if p.Head != head.Version || otherBasis || otherOrders || s.missedOldID(by, p.ID, p.Name, p.Shared, p.Segments) || s.missedTakeOut(p.Landing) {
 		return Result{Err: ErrStale}
 	}
 	err := cmp.Or(s.MayPublish(by), s.CheckLanding(p.Landing))
@@ -94,7 +94,7 @@ func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result
 		s.land(*p.Landing)
 		landed.FromStage = &p.Landing.StageRevision
 	}
-	s.noteLanded(by, p.ID, p.Name, landed)
+	s.noteLanded(by, p.ID, p.Name, landed, p.Shared)
 	result, _ := s.decision(by, p.ID, "")
 	return result
 }

@@ -47,7 +47,7 @@ type requests struct {
 type decision struct {
 	ID   string `json:"id,omitempty"`   // a digest; only of the latest
 	Name string `json:"name,omitempty"` // a digest; only of requests that landed, or may have
-	// Digest is the [State.RequestDigest] of one that landed, from [Version7] on.
+	// Digest is as from [State.RequestDigests], for one that landed, from [Version7] on.
 	Digest   string           `json:"digest,omitempty"`
 	Reverted []control.Path   `json:"reverted_in,omitempty"`
 	Version  uint64           `json:"v,omitempty"`
@@ -127,12 +127,12 @@ func epochOf(id string) uint64 {
 }
 
 // find returns the record of the request or, failing that, of its name.
-func (s *State) find(by credential.Identity, id, name string) (r *decision, byName bool, err error) {
+func (s *State) find(by credential.Identity, id, name string, shared ...string) (r *decision, byName bool, err error) {
 	q := &s.Requests
 	if r := q.byDigest[digest(by.Name, "id", id)]; r != nil {
 		return r, false, nil
 	}
-	for _, key := range s.nameKeys(by, name) {
+	for _, key := range nameKeys(by, name, shared) {
 		switch r := q.byDigest[key]; {
 		case r != nil && s.holdsName(r):
 			return r, true, nil
@@ -157,18 +157,23 @@ func (s *State) find(by credential.Identity, id, name string) (r *decision, byNa
 	return nil, false, nil
 }
 
-func (s *State) noteLanded(by credential.Identity, id, name string, r decision) {
-	add := func(r decision, id, name string) {
-		if revoked := s.Requests.byDigest[name]; revoked != nil { // whose drop must not free the name again
-			revoked.Name = ""
+func (s *State) noteLanded(by credential.Identity, id, name string, r decision, shared ...string) {
+	own := ""
+	if keys := nameKeys(by, name, shared); len(keys) > 0 {
+		own = keys[0]
+		if len(keys) > 1 && s.AtVersion9() {
+			s.Requests.addNamed(r, digest(by.Name, "job", id), keys[1])
 		}
-		r.ID, r.Name = id, name
-		s.Requests.add(&r)
 	}
-	if keys := s.nameKeys(by, name); len(keys) > 1 {
-		add(r, digest(by.Name, "job", id), keys[1])
+	s.Requests.addNamed(r, digest(by.Name, "id", id), own)
+}
+
+func (q *requests) addNamed(r decision, id, name string) {
+	if revoked := q.byDigest[name]; revoked != nil { // whose drop must not free the name again
+		revoked.Name = ""
 	}
-	add(r, digest(by.Name, "id", id), s.nameKey(by, name))
+	r.ID, r.Name = id, name
+	q.add(&r)
 }
 
 func (q *requests) refuse(publisher, id string, why error) {

@@ -39,6 +39,7 @@ type Addition struct {
 	Refusal  *control.Failure    `json:"refusal,omitempty"`
 	Digest   string              `json:"digest,omitempty"`   // as in [Publish]
 	Segments uint64              `json:"segments,omitempty"` // likewise
+	Shared   string              `json:"shared,omitempty"`   // likewise
 	// Made says that it is the next revision. Otherwise it had nothing to change.
 	Made   bool   `json:"made,omitempty"`
 	Size   uint64 `json:"size,omitempty"`
@@ -86,8 +87,8 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		return Result{Err: ErrStale}
 	}
 	for _, a := range g.Additions {
-		_, decided := s.decision(a.By, a.ID, a.Name)
-		if decided || s.missedOldID(a.By, a.ID, a.Name, a.Segments) || (a.Refusal == nil && s.MayPublish(a.By) != nil) {
+		_, decided := s.decision(a.By, a.ID, a.Name, a.Shared)
+		if decided || s.missedOldID(a.By, a.ID, a.Name, a.Shared, a.Segments) || (a.Refusal == nil && s.MayPublish(a.By) != nil) {
 			return Result{Err: ErrStale}
 		}
 	}
@@ -106,7 +107,10 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		}
 		if a.Made {
 			stage.Last++
-			made := Revision{Number: stage.Last, By: a.By, Request: a.ID, Name: s.nameKey(a.By, a.Name), Time: now, Size: a.Size}
+			made := Revision{Number: stage.Last, By: a.By, Request: a.ID, Time: now, Size: a.Size}
+			if a.Name != "" {
+				made.Name = digest(a.By.Name, "name", a.Name)
+			}
 			if s.AtVersion9() {
 				made.Before, made.Base, made.TakesOut = g.Before, a.Base, a.TakesOut
 				if s.Staged.hasLandedSince(g.Stage, g.Before) {
@@ -120,7 +124,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		if len(stage.Revisions) == 0 { // so the head has its changes
 			added.LandedIn = added.Version
 		}
-		s.noteLanded(a.By, a.ID, a.Name, added)
+		s.noteLanded(a.By, a.ID, a.Name, added, a.Shared)
 		result, _ := s.decision(a.By, a.ID, "")
 		all.Group = append(all.Group, result)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // stageJobs adds revisions of one byte each, whose requests are named by their numbers.
@@ -70,5 +71,14 @@ func TestNewSizesReachTheirRevisionsThoughEarlierOnesHaveLanded(t *testing.T) {
 		if left := f.Staged.Find("rebuild").Revisions; len(left) != 2 || left[0].Size != 0 || left[1].Size != 7 {
 			t.Errorf("cluster version %d leaves %+v", cluster, left)
 		}
+	}
+}
+
+func TestAJobsOwnDigestIsTheOneThatRelease8Kept(t *testing.T) {
+	f, job := newFixture(t), credential.Identity{Role: credential.Publisher, Name: "ci/nightly", Maker: "key"}
+	kept, own := f.RequestDigests(job, []byte("sum"))
+	f.Version = Version8
+	if old, _ := f.RequestDigests(job, []byte("sum")); old != own || kept == own {
+		t.Errorf("it was %s, and is %s and %s", old, kept, own)
 	}
 }

@@ -64,7 +64,7 @@ func New(chain *trust.Chain) *State {
 
 // A Result is what a command came to.
 type Result struct {
-	Digest string // the [State.RequestDigest] of the request that landed, if known
+	Digest string // as from [State.RequestDigests], for the request that landed, if known
 	control.Settlement
 	ListDate time.Time // for [Command.DateList]
 	Err      error

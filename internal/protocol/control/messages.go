@@ -76,8 +76,8 @@ type Ticket struct {
 	Alone bool `json:"alone,omitempty"`
 	// StageMarks counts the calls that have opened or closed a stage's name.
 	StageMarks uint64 `json:"stage_marks,omitempty"`
-	// IDSpace is the same for all keys that share their requests' names.
-	IDSpace string `json:"id_space,omitempty"`
+	// Job, if the opening has a name, is the same for all jobs' keys under which the request would be known again.
+	Job string `json:"job,omitempty"`
 }
 
 // A Request describes a publish. Its changes follow it as a stream.

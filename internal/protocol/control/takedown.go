@@ -22,8 +22,20 @@ type Takedown struct {
 	Stage StageRevision `json:"stage,omitzero"`
 	// Newest says that the admin named no version or revision, and so may be repeating a takedown of what the path had earlier.
 	Newest bool `json:"newest,omitempty"`
+	// StillIn, unless 0, is a later version, or revision of Stage, in which the path must have the same file.
+	StillIn uint64 `json:"still_in,omitempty"`
 	// Confirm, if set, is the ID of an order in force to give again. It takes the place of all the other fields.
 	Confirm uint64 `json:"confirm,omitempty"`
+}
+
+// At returns the request for another version, or revision of its stage.
+func (t Takedown) At(number uint64) Takedown {
+	if t.Stage.Name != "" {
+		t.Stage.Revision = number
+	} else {
+		t.Version = number
+	}
+	return t
 }
 
 // Flag returns the command's flag that names the request's version or revision.
