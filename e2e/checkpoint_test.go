@@ -63,18 +63,13 @@ func TestACheckpointThatTurnsUpAfterARecoveryComesIntoForce(t *testing.T) {
 	}
 }
 
-func TestALateTakedownErasesNothingUntilTheAdminGivesItAgain(t *testing.T) {
+func TestALateTakedownWithNoWarrantIsOnlyReported(t *testing.T) {
 	d := newDrill(t)
 	d.recoverWithoutTheLastActs(d.takeDownWithNoWarrant)
 	d.startMirror(1)
-	d.awaitOutput("only a retired key signed it", "slipway takedown")
-	d.awaitOutput("erases nothing", "curl -fs http://%s/status", d.origins[0])
-	d.sh("slipway rotate --root-key safe/root.key")
-	if out := d.sh("slipway takedown"); !strings.Contains(out, "only a retired key signed it") {
-		t.Fatalf("a rotation confirmed the order: %s", out)
-	}
-	d.sh("slipway takedown news --reason confirmed")
-	d.awaitOutput(`is in force: "confirmed"`, "slipway takedown")
+	d.awaitOutput("only a retired key has signed", "curl -fs http://%s/status", d.origins[0])
+	d.awaitStatus("200", d.origins[0]+"/v/1000000001/news")
+	d.sh("slipway takedown news --reason confirmed; ! curl -fs http://%s/status | grep 'retired key'", d.origins[0])
 }
 
 func TestAnOriginThatHasLostOnlyARevocationStopsPublishing(t *testing.T) {

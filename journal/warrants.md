@@ -27,7 +27,7 @@ An immutable pattern has one too. The week's trust in a retired key would not do
 **Cost.** One more log entry for each `takedown` and `revoke`, and 130 bytes of checkpoint for each order or key. A leader reads each checkpoint that a key change displaced once, also after the first week.
 
 **What remains.** An act of which no copy survives is lost.
-A mirror of 0.7.0 serves the file until the origin has read its checkpoint. For a week after a recovery, the retired key can still revoke keys and withhold files with no warrant.
+A mirror of 0.7.0 serves the file until the origin has read its checkpoint. Since 0.9.0 [nothing is revoked or withheld without one](bugs/lost-disks-key-erases-a-file-after-recover.md#in-090).
 
 ## Several recoveries
 

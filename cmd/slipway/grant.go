@@ -22,12 +22,13 @@ func newGrantCommand() *cobra.Command {
 	var ttl units.Duration
 	var file string
 	cmd := &cobra.Command{
-		Use:   "grant publisher|mirror|registrar|auditor NAME -o FILE",
-		Short: "Make a key for a publisher, a mirror, a registrar or an auditor",
+		Use:   "grant publisher|mirror|redirector|registrar|auditor NAME -o FILE",
+		Short: "Make a key for a publisher, a mirror, a redirector, a registrar or an auditor",
 		Long: `Make a key, and put it into force.
 
 A registrar may only grant and revoke mirrors. An auditor may only read the
 audit log and take backups, which have every stage. Both may list keys.
+A redirector's key is a mirror's, with which it checks in as a cache does.
 
 A publisher's key can grant a key for one job, with --ttl. That key is named
 PUBLISHER/NAME, can do no more than its maker's, and is revoked with it.`,
@@ -35,14 +36,18 @@ PUBLISHER/NAME, can do no more than its maker's, and is revoked with it.`,
   slipway grant publisher job-4711 --key arm-builder.key --add-only --ttl 1h -o job.key
   slipway grant mirror uni-oslo -o uni-oslo.key`,
 		Args:      cobra.ExactArgs(2),
-		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror), string(credential.Registrar), string(credential.Auditor)},
+		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror), "redirector", string(credential.Registrar), string(credential.Auditor)},
 		RunE: permitted(control.MayGrant, func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 			role := args[0]
+			keyRole := credential.Role(role)
+			if role == "redirector" {
+				keyRole = credential.Mirror
+			}
 			name := a.FullName(args[1])
 			if cmd.Flags().Changed("ttl") {
 				limits.TTL = new(time.Duration(ttl))
 			}
-			if err := a.Grant(cmd.Context(), credential.Role(role), name, limits, file); err != nil {
+			if err := a.Grant(cmd.Context(), keyRole, name, limits, file); err != nil {
 				return err
 			}
 			return printResult(cmd, map[string]string{"role": role, "name": name, "file": file}, fmt.Sprintf("granted %s %s: its key is in %s", role, name, file))

@@ -28,18 +28,33 @@ func newMemberCommand() *cobra.Command {
 	add.Flags().StringVarP(&file, "output", "o", "", "the new `file` for the node's config")
 	_ = add.MarkFlagRequired("output")
 
+	var rootKey string
+	var keepKey bool
 	remove := &cobra.Command{
-		Use:   "remove HOST:PORT",
+		Use:   "remove HOST:PORT [--root-key FILE]",
 		Short: "Take an origin node out for good",
-		Args:  cobra.ExactArgs(1),
-		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) error {
-			if err := a.RemoveMember(cmd.Context(), args[0]); err != nil {
+		Long: `Take an origin node out for good. Its disk keeps the online key, so this then
+replaces that, as "slipway rotate" does, which needs the root key.`,
+		Args: cobra.ExactArgs(1),
+		RunE: asAdmin(func(cmd *cobra.Command, a *admin.Admin, args []string) (err error) {
+			text := fmt.Sprintf(`removed %s: stop it; its disk can sign versions until you run "slipway rotate"`, args[0])
+			if keepKey {
+				err = a.RemoveMember(cmd.Context(), args[0])
+			} else {
+				key, _ := keyPath() // asAdmin has read it
+				a.ReadState = savedNotes
+				_, err = a.RetireMember(cmd.Context(), args[0], rootKeyBeside(key, rootKey))
+				text = fmt.Sprintf("removed %s, and replaced the online key: stop that node", args[0])
+			}
+			if err != nil {
 				return err
 			}
-			return printResult(cmd, map[string]string{"removed": args[0]},
-				fmt.Sprintf(`removed %s: stop it, and run "slipway rotate" if its disk may fall into other hands`, args[0]))
+			return printResult(cmd, map[string]string{"removed": args[0]}, text)
 		}),
 	}
+	remove.Flags().StringVar(&rootKey, "root-key", "", "the offline key's `file` (default: root.key beside --key)")
+	remove.Flags().BoolVar(&keepKey, "keep-online-key", false, "don't replace the online key, since that node's disk is destroyed or safe")
+	remove.MarkFlagsMutuallyExclusive("root-key", "keep-online-key")
 
 	vouch := &cobra.Command{
 		Use:   "vouch HOST:PORT",

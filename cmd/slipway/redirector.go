@@ -28,6 +28,7 @@ version. Packages and other files are redirected to a live mirror that has them.
 /v/N/PATH, /v/TAG/PATH and /at/TIME/PATH are pinned.
 
 Run three under one DNS name, each with the others as --peer, and any one may fail.
+Give each a --key from "slipway grant redirector", so that takedowns report on it.
 
 A config file holds the same settings, with _ for -. Flags override it.
 SIGHUP rereads the certificate.`,
@@ -96,6 +97,7 @@ func redirectorConfig(configFile string, given redirector.Settings, flags *pflag
 	if c.Listen+c.TLSListen == "" {
 		return c, fail.As(fail.ErrUsage, "give --listen ADDR, such as :8080")
 	}
+	c.Key = cmp.Or(shared.key, c.Key)
 	c.State, c.Logger = cmp.Or(shared.state, c.State, stateDir()), newLogger()
 	if c.Repo == "" || shared.repo != "" {
 		if c.Repo, err = repoPath(); err != nil {

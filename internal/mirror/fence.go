@@ -1,6 +1,9 @@
 package mirror
 
-import "github.com/harborline/slipway/internal/protocol/control"
+import (
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/control"
+)
 
 // A mirror that checks in tells the origin's leader that no recovery has replaced it. So a
 // recovery hands its key list to the mirrors, and each brings that along from then on.
@@ -23,7 +26,8 @@ func (m *Mirror) proofOfRecovery() []byte {
 	if chain := m.board.Chain(); note == nil && chain.Latest().Epoch() > 0 {
 		note = chain.Note(chain.Seq())
 	}
-	if len(note) > control.MaxKeyList {
+	// A long list is worth its bytes only if the leader that answered last may lack it.
+	if len(note) > control.MaxKeyList && m.pendingFence() == nil && trust.Epoch(m.fleet.newest.Load()) == m.board.Chain().Latest().Epoch() {
 		return nil
 	}
 	return note

@@ -29,6 +29,7 @@ const (
 	keepingTags
 	hooking
 	savingMissed
+	showingWarrants
 	activities
 )
 
@@ -38,19 +39,20 @@ var problemTexts = [activities]struct {
 	failing, recovered string
 	grace              time.Duration
 }{
-	listening:     {"no source can be reached, so newer versions may exist", "a source can be reached again", 5 * time.Second},
-	syncing:       {"the next version can't be fetched", "syncing again", 5 * time.Second},
-	storing:       {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
-	keepingUp:     {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
-	checkingIn:    {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
-	beingListed:   {"the origin doesn't list the advertised URL, so clients aren't sent here", "the origin lists the advertised URL", 5 * time.Second},
-	owningKey:     {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
-	keepingTags:   {"a tagged version can't be fetched", "all tagged versions are held", 0},
-	hooking:       {"the on_switch command fails, and is being tried again", "the on_switch command has succeeded", 0},
-	savingMissed:  {"what may be the last copy of a version can't be saved", "it has been saved", 0},
-	cleanUp:       {"old versions can't be cleaned up", "cleaning up again", 0},
-	erasing:       {"a file that was taken down can't be erased", "it has been erased", 0},
-	checkpointing: {"the newest checkpoint can't be fetched, so a recovery from this mirror would miss changes", "the checkpoint has been fetched", 30 * time.Second},
+	listening:       {"no source can be reached, so newer versions may exist", "a source can be reached again", 5 * time.Second},
+	syncing:         {"the next version can't be fetched", "syncing again", 5 * time.Second},
+	storing:         {"syncing has stopped for want of disk space; serving goes on", "there is room on the disk again", 0},
+	keepingUp:       {"this link can't keep up with the tree, so versions are skipped", "keeping up again", 0},
+	checkingIn:      {"the origin isn't taking this mirror's reports, so clients may not be sent here", "the origin is taking reports again", 30 * time.Second},
+	beingListed:     {"the origin doesn't list the advertised URL, so clients aren't sent here", "the origin lists the advertised URL", 5 * time.Second},
+	owningKey:       {"another mirror reports under the same key, so the origin takes the two for one", "no other mirror has used this key for an hour", 0},
+	keepingTags:     {"a tagged version can't be fetched", "all tagged versions are held", 0},
+	hooking:         {"the on_switch command fails, and is being tried again", "the on_switch command has succeeded", 0},
+	savingMissed:    {"what may be the last copy of a version can't be saved", "it has been saved", 0},
+	showingWarrants: {"the origin lacks a takedown or a revocation that this mirror has, and can't be told", "the origin has been told", 30 * time.Second},
+	cleanUp:         {"old versions can't be cleaned up", "cleaning up again", 0},
+	erasing:         {"a file that was taken down can't be erased", "it has been erased", 0},
+	checkpointing:   {"the newest checkpoint can't be fetched, so a recovery from this mirror would miss changes", "the checkpoint has been fetched", 30 * time.Second},
 }
 
 // health is what a mirror says of itself. It logs each problem once when it

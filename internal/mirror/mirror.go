@@ -247,6 +247,8 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	if m.fleet != nil {
 		tasks = append(tasks, m.timeNodes, m.takeShreds)
+	} else {
+		tasks = append(tasks, m.keepShowingWarrants)
 	}
 	for _, task := range tasks {
 		group.Go(func() error { task(ctx); return nil })

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/store"
@@ -56,6 +57,9 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	tagErr := m.newTagKeeper().fetchAll(ctx)
 	_ = transfer.Restore(ctx, m.store, m.sources.pool) // for the tagged versions, which are whole without those files
 	unsaved := m.saveMissed(ctx)
+	if err := m.showWarrants(ctx, map[checkpoint.Position]uint64{}); err != nil {
+		m.log.Warn(problemTexts[showingWarrants].failing, "cause", err)
+	}
 	cleanUpBegan := time.Now()
 	err = m.cleanUpOnce(ctx, cleanUpBegan.Sub(started))
 	if m.store.Stats().Damaged > 0 { // and not just in versions that have now gone

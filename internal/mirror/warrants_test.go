@@ -172,3 +172,39 @@ func TestATakedownThatARecoveryIsToldToDropStaysDropped(t *testing.T) {
 		m.expect("/v/1/tiny", http.StatusOK, smallMalware)
 	})
 }
+
+func TestAMirrorWithNoKeyGivesTheOriginATakedownThatARecoveryMissed(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, origin *testcluster.Cluster) {
+		in := incident{origin, t}
+		settings, leaked := in.loseATakedownAndARevocation()
+		in.recover(plan.Choices{})
+		settings.Key = ""
+		in.follow(settings, trust.EpochSize+1)
+		time.Sleep(time.Minute)
+		(&running{t: t, url: origin.Nodes[0].URL}).expect(fmt.Sprintf("/v/%d/tiny", trust.EpochSize+1), http.StatusUnavailableForLegalReasons, nil)
+		if _, err := leaked.Begin(t.Context()); !errors.Is(err, control.ErrDenied) {
+			t.Errorf("the revoked key got %v", err)
+		}
+	})
+}
+
+func TestATakedownThatCameBackOutlastsTheNextRecoveryOnAnotherMirror(t *testing.T) {
+	simulateLoss(t, func(s *lossSite) {
+		first, second := s.listed("first"), s.listed("second")
+		s.change(map[string]string{"bad": "backdoor"})
+		s.backUp()
+		must(s.Admin.TakeDown(s.t.Context(), control.Takedown{Path: "bad", Reason: "a backdoor"}))
+		s.comeBack(first)
+		first.stop()
+		check(s.t, os.Remove(s.AdminKey+".notes"))
+		s.loseDisk()
+		s.backUp()
+		s.comeBack(first, second)
+		first.stop()
+		second.stop()
+		s.loseDisk()
+		s.comeBack(second)
+		(&running{t: s.t, url: s.Nodes[0].URL}).expect(fmt.Sprintf("/v/%d/bad", s.version), http.StatusUnavailableForLegalReasons, nil)
+	})
+}

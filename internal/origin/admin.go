@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
@@ -116,7 +117,7 @@ func (s *adminService) refuseUnknownOrder(ctx context.Context, id uint64) error 
 	return nil
 }
 
-// rotationPause is the longest that publishes wait for the admin to sign a key list.
+// rotationPause is how long publishes wait for the admin to sign a key list, unless it asks for longer.
 const rotationPause = time.Second
 
 // readKeys holds the head still for the rotation that follows, which a stream
@@ -135,7 +136,7 @@ func (s *adminService) readKeys(ctx context.Context, from control.Caller, q cont
 		return keys, nil
 	}
 	s.unlockHead.Store(&unlock)
-	time.AfterFunc(rotationPause, unlock)
+	time.AfterFunc(min(max(rotationPause, q.Hold), control.MaxKeysHold), unlock)
 	return keys, nil
 }
 
@@ -201,11 +202,18 @@ func (s *adminService) searchRecord(ctx context.Context, from control.Caller, q 
 	return s.replica.searchRecord(ctx, q)
 }
 
-func (s *adminService) readGrants(ctx context.Context, from control.Caller, _ control.None) ([]control.Grant, error) {
+func (s *adminService) readGrants(ctx context.Context, from control.Caller, q control.GrantQuery) ([]control.Grant, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayListKeys); err != nil {
 		return nil, err
 	}
-	return view(s.replica, (*state.State).GrantsInForce), nil
+	grants := slices.DeleteFunc(view(s.replica, (*state.State).GrantsInForce), func(g control.Grant) bool { return !q.Matches(g) })
+	for i, size := 0, 0; q.Paged && i < len(grants); i++ {
+		encoded, _ := json.Marshal(grants[i]) // the reply meets the same error
+		if size += len(encoded); size > control.MaxGrantsPage {
+			return grants[:i+1], nil
+		}
+	}
+	return grants, nil
 }
 
 func (s *adminService) readSuspended(ctx context.Context, from control.Caller, _ control.None) ([]control.Suspension, error) {

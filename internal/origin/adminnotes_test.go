@@ -192,3 +192,36 @@ func TestARevocationThatNeverLandedOnlySuspendsItsKeyAtARecovery(t *testing.T) {
 	testrepo.Must(c.Admin.Resume(ctx, []string{"job"}))
 	testrepo.Must(c.Client(job).Begin(ctx))
 }
+
+func TestNotesThatCannotBeReadAreLeftAlone(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		const later = `{"format": 2, "orders": ["the only record"]}`
+		c.Grant(credential.Publisher, "leaked")
+		check(t, os.WriteFile(c.AdminKey+".notes", []byte(later), 0o600))
+		check(t, c.Admin.Revoke(t.Context(), "leaked"))
+		if got := testrepo.Must(os.ReadFile(c.AdminKey + ".notes")); string(got) != later {
+			t.Errorf("they are now %s", got)
+		}
+	})
+}
+
+func TestAKeyFromAVariableHasNoNotes(t *testing.T) {
+	t.Chdir(t.TempDir())
+	t.Setenv("ADMIN_KEY", "")
+	testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, c *cluster) {
+		c.Publish(files{"bad": "backdoor"})
+		check(t, os.Setenv("ADMIN_KEY", string(testrepo.Must(os.ReadFile(c.AdminKey)))))
+		a := testrepo.Must(admin.Open(c.RepoFile, "env:ADMIN_KEY", time.Minute))
+		defer a.Close()
+		if order := testrepo.Must(a.TakeDown(t.Context(), control.Takedown{Path: "bad", Reason: "bad"})); a.HasNoted(order) {
+			t.Error("it counts as noted")
+		}
+		check(t, os.Setenv("ADMIN_KEY", string(testrepo.Must(os.ReadFile(c.RootKey)))))
+		_, err := c.Admin.Rotate(t.Context(), "env:ADMIN_KEY")
+		wantRefusal(t, err, "names a variable")
+		wantRefusal(t, c.Repo.Save("env:ADMIN_KEY"), "names a variable")
+		if left := testrepo.Must(os.ReadDir(".")); len(left) > 0 {
+			t.Errorf("it left %v", left)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -57,7 +58,7 @@ func LoadConfig(path string) (Config, error) {
 // Save writes the config durably, for its owner's eyes only.
 func (c Config) Save(path string) error {
 	text, err := toml.Marshal(c)
-	if err != nil {
+	if err := errors.Join(err, config.CheckIsFile(path)); err != nil {
 		return err
 	}
 	return durable.WriteFile(path, text, 0o600)

@@ -44,6 +44,7 @@ type gateway struct {
 	restorer  restorer
 	expiring  keylock.Set[struct{}] // so that many callers cost one entry
 	bulky     *semaphore.Weighted   // see [contender.queueAmongBulky]
+	finders   *semaphore.Weighted   // holds up to findersAtOnce
 }
 
 // checkLeads fails unless this node leads.

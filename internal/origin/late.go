@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,6 +38,8 @@ type lateReader struct {
 	done      sync.Map   // by position
 	applying  sync.Mutex // one checkpoint at a time
 	declaring sync.Mutex
+	anonymous sync.Mutex                        // held for a checkpoint from the public port
+	doubted   atomic.Pointer[doubtedCheckpoint] // the latest
 }
 
 // A lateOffer names a mirror that has such a checkpoint.
@@ -267,7 +271,57 @@ func (l *lateReader) applyActs(ctx context.Context, mirror string, found *checkp
 	if !l.expected() {
 		return nil
 	}
+	if len(view(l.replica, func(s *state.State) []string { return s.Unwarranted(found.Position(), contents) })) > 0 {
+		l.doubted.Store(&doubtedCheckpoint{mirror, found.Position(), contents})
+		l.replica.log.Warn(strings.Join(l.problems(), ""))
+	}
 	return l.executeAll(ctx, mirror, func(s *state.State) []state.Command { return s.LateCommands(found.Position(), contents) })
+}
+
+// A doubtedCheckpoint has revocations or takedowns with no warrant.
+type doubtedCheckpoint struct {
+	mirror   string
+	at       checkpoint.Position
+	contents checkpoint.Contents
+}
+
+// problems are those of the leader's status.
+func (l *lateReader) problems() []string {
+	doubted := l.doubted.Load()
+	if doubted == nil || !l.expected() {
+		return nil
+	}
+	acts := view(l.replica, func(s *state.State) []string { return s.Unwarranted(doubted.at, doubted.contents) })
+	if len(acts) == 0 {
+		return nil
+	}
+	const shown = 5
+	return []string{fmt.Sprintf(`%s shows %d acts that only a retired key has signed, and that aren't in force, such as %s: `+
+		`give again those that are yours, and then run "slipway rotate"`, doubted.mirror, len(acts), strings.Join(acts[:min(len(acts), shown)], " and "))}
+}
+
+// takeWarrants serves [wire.PathWarrants]. Anyone may call, so nothing counts but what the warrants prove.
+func (l *lateReader) takeWarrants(ctx context.Context, data []byte) error {
+	if l.gateway.leader.Load() == nil {
+		return fail.As(fail.ErrUnavailable, "this node doesn't lead")
+	}
+	found, err := checkpoint.Open(l.replica.keys(), nil, data)
+	if err != nil {
+		return err
+	}
+	if !l.anonymous.TryLock() {
+		return fail.As(fail.ErrUnavailable, "another checkpoint is being read")
+	}
+	defer l.anonymous.Unlock()
+	const server = "a server with no key"
+	admin := credential.AdminKey(l.replica.repo.Authority)
+	l.applying.Lock()
+	err = l.executeAll(ctx, server, func(s *state.State) []state.Command { return s.WarrantedCommands(found, admin) })
+	l.applying.Unlock()
+	if err != nil {
+		return err
+	}
+	return l.declarePatterns(ctx, server, found, admin)
 }
 
 func (l *lateReader) executeAll(ctx context.Context, mirror string, list func(*state.State) []state.Command) error {

@@ -8,11 +8,13 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/origin/dropped"
 	"github.com/harborline/slipway/internal/origin/fence"
 	"github.com/harborline/slipway/internal/origin/missed"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
 // What a node that a recovery has left behind does for the recovered origin. returner.go has the other end.
@@ -89,6 +91,7 @@ func (n *node) rescue(ctx context.Context, dataDir string) error {
 		head.Version, head.Tree = versions[0].Number, versions[0].Tree
 	}
 	keys, latest := n.fence.Recovered(ctx)
+	n.showWarrants(ctx, latest)
 	lost, found := dropped.FindMissed(n.replica.store, missed.History{Keys: keys, Checkpoint: latest}, head)
 	// Without a checkpoint it goes by the keys' ranges, which can cover versions that were missed. So that releases nothing.
 	if latest == nil && (!found || slices.Contains(dropped.Tars(dataDir), lost.File(dataDir))) {
@@ -112,6 +115,25 @@ func (n *node) rescue(ctx context.Context, dataDir string) error {
 		n.fence.Release(fence.Release{Tar: lost.File(dataDir), LeftOut: skipped})
 	}
 	return nil
+}
+
+// showWarrants gives the recovered origin this node's takedowns and revocations, if it lacks any.
+func (n *node) showWarrants(ctx context.Context, latest *checkpoint.Checkpoint) {
+	own := view(n.replica, (*state.State).Checkpoint)
+	contents, _ := latest.Contents() // or it names no member
+	if latest == nil || len(own.WarrantsUnknownTo(latest)) == 0 {
+		return
+	}
+	var err error
+	for _, m := range contents.Cluster.Members {
+		url := "http://" + m.Address
+		client := n.peers.Public([]string{url})
+		defer client.CloseIdleConnections()
+		if err = wire.NewClient(url, client).ShowWarrants(ctx, own); err == nil {
+			return
+		}
+	}
+	n.log.Error("the recovered origin lacks a takedown or a revocation that this node has, and can't be told: give it again", "cause", err)
 }
 
 // versionsInLog returns the versions above the store's newest, oldest first. The last may not be known

@@ -85,7 +85,7 @@ func TestWhoMayDoWhat(t *testing.T) {
 			{"grant a registrar", "", granting(credential.Registrar)},
 			{"revoke a publisher", "", revoking(credential.Publisher)},
 			{"revoke an auditor", "", revoking(credential.Auditor)},
-			{"list keys", "registrar auditor", func(by *control.Client) error { return errorOf(control.ReadGrants.Do(ctx, by, control.None{})) }},
+			{"list keys", "registrar auditor", func(by *control.Client) error { return errorOf(control.ReadGrants.Do(ctx, by, control.GrantQuery{})) }},
 			{"read the record", "auditor", func(by *control.Client) error {
 				return errorOf(control.SearchRecord.Do(ctx, by, control.RecordQuery{}))
 			}},

@@ -40,7 +40,7 @@ func TestANewLeadersListOutranksOneThatItNeverSaw(t *testing.T) {
 				for _, n := range otherNodes(c, old) {
 					n.ClockError.Store(int64(-slow))
 				}
-				grants := testrepo.Must(control.ReadGrants.Do(t.Context(), c.Client(c.AdminKey), control.None{}))
+				grants := testrepo.Must(control.ReadGrants.Do(t.Context(), c.Client(c.AdminKey), control.GrantQuery{}))
 				testrepo.Must(control.Revoke.Do(t.Context(), c.Client(c.AdminKey), grants[0].Name))
 				last := listTime(t, c)
 				old.Stop()

@@ -3,9 +3,13 @@ package origin_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 // No entry has failed on the full disk, so the log knows nothing of it.
@@ -25,5 +29,26 @@ func TestARemovalDoesNotCountAnIdleFollowerWithAFullDisk(t *testing.T) {
 		wantError(t, c.Admin.RemoveMember(t.Context(), leader.Address), fail.ErrUsage)
 		check(t, c.Admin.RemoveMember(t.Context(), full.Address))
 		c.Publish(files{"f": "two"})
+	})
+}
+
+func TestARemovedNodesKeySignsNoLaterVersion(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		removed, kept := c.Leader(), follower(c)
+		kept.AwaitVersion(c.Publish(files{"f": "one"}))
+		key := testrepo.Must(trust.NewSigner(testrepo.Must(origin.LoadConfig(removed.ConfigFile)).OnlineKey))
+		_, err := c.Admin.RetireMember(t.Context(), removed.Address, c.RootKey+".in-the-safe")
+		wantRefusal(t, err, "nothing has changed")
+		testrepo.Must(c.Admin.RetireMember(t.Context(), removed.Address, c.RootKey))
+		time.Sleep(time.Second)
+		chain := testrepo.Must(c.Repo.Chain())
+		for note := range kept.Reader().KeyListsAfter(t.Context(), chain, chain.Seq()) {
+			chain = testrepo.Must(chain.Extend(note))
+		}
+		next := testrepo.Must(chain.OpenRoot(testrepo.Must(kept.Reader().Root(t.Context(), 1)))).Root
+		next.Version++
+		if _, err := chain.OpenRoot(testrepo.Must(key.SignRoot(next)).Note); err == nil {
+			t.Error("readers would take its version")
+		}
 	})
 }

@@ -213,7 +213,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		Store: r.store, Board: r.board, Members: members, Peers: r.peers, Log: r.log, First: r.first,
 		GrantedMirrors: r.grantedMirrors, Keys: r.keys, Founded: func() bool { return view(r, (*state.State).Founded) },
 	})
-	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, bulky: semaphore.NewWeighted(1)}
+	n.gateway = &gateway{raft: raft, replica: r, fence: n.fence, running: running, bulky: semaphore.NewWeighted(1), finders: semaphore.NewWeighted(findersAtOnce)}
 	n.gateway.sequencer = sequencer.New(groupLog{replica: r, gateway: n.gateway, replicator: replicator})
 	n.activity = &activity{disk: r.disk, head: r.head}
 	n.expirer = &expirer{
@@ -258,7 +258,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.public = serve.New(serve.Config{
 		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
 		HasExpired: func(version uint64) bool { return r.retainedAhead().skips(version) },
-		IsPublic:   r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Hub: r.bundles.Hub, Fence: n.fence.KeyList, Logger: r.log, Registry: registry,
+		IsPublic:   r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Hub: r.bundles.Hub, Fence: n.fence.KeyList, OnWarrants: n.registrar.late.takeWarrants, Logger: r.log, Registry: registry,
 		PublicURL: cmp.Or(c.Advertise, "http://"+c.Address()), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,
 	})
 	n.toPeers = stagesLast(replicator.Priority, n.public.ForPeers(nil))

@@ -68,6 +68,7 @@ func (n *node) Status() wire.Status {
 	}
 	if cluster.Leading {
 		status.Problems = append(status.Problems, n.leadership.returner.problems()...)
+		status.Problems = append(status.Problems, n.registrar.late.problems()...)
 	}
 	if err := n.replica.checkOrdersNotLost(); err != nil {
 		status.Problems = append(status.Problems, err.Error())

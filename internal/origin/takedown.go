@@ -96,9 +96,16 @@ func (s *publishService) exemptStagedLists(ctx context.Context, from control.Cal
 	return nil
 }
 
+// findersAtOnce bounds the takedowns that search the store, each of which remembers every folder.
+const findersAtOnce = 2
+
 // giveOrder commits a takedown. Its order has the file, the reason and any objects that are known,
 // and a search of the store's refs adds the rest.
 func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedown state.Takedown) error {
+	if err := g.finders.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.finders.Release(1)
 	finder := filefinder.New(g.replica.store, takedown.Order.File, takedown.Order.Objects)
 	// Publishes wait only for the second search, of the trees made during the first.
 	if _, err := finder.Search(ctx, view(g.replica, (*state.State).Roots)); err != nil {
@@ -121,9 +128,6 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 			return err
 		}
 		takedown.Order = finder.Order(takedown.Order.Reason, takedown.Head)
-		if takedown.Late != nil && finder.Path() != "" { // a retired key may withhold a file, but not erase it
-			takedown.Order = takedown.Order.AsUnconfirmed()
-		}
 		takedown.Path = cmp.Or(takedown.Path, control.Path(finder.Path()))
 		err = g.propose(state.Command{By: by, Takedown: &takedown}).Err
 		if !errors.Is(err, state.ErrStale) {
@@ -161,6 +165,7 @@ func (s *adminService) readTakedowns(ctx context.Context, from control.Caller, _
 		return control.Pending
 	}
 	report := control.Compliance{Orders: orders.Orders, Head: s.replica.head().Version, Unconfirmed: view(s.replica, (*state.State).Unconfirmed)}
+	report.Unsigned = view(s.replica, (*state.State).Unsigned)
 	for _, order := range orders.Orders {
 		if !order.Lifted && !slices.Contains(report.Unconfirmed, order.ID) && (len(order.Objects) == 0 || s.staysWhole(order)) {
 			report.Contained = append(report.Contained, order.ID)

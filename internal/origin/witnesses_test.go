@@ -185,3 +185,21 @@ func TestACheckInGetsTheHeartbeatAndCanBringARecovery(t *testing.T) {
 		wantNoPublish(t, c)
 	})
 }
+
+func TestARestartForgetsNoMirrorThatStoppedCleanly(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		mirrors := listedFleet(t, c, 10, new(atomic.Bool))
+		dead := follower(c)
+		dead.Stop()
+		checkInWith(mirrors, 10*time.Second)
+		for _, m := range mirrors {
+			testrepo.Must(m.client.CheckIn(t.Context(), fleet.Report{URL: m.url, Version: 1, Leaving: true}))
+		}
+		time.Sleep(40 * time.Second)
+		for _, n := range othersThan(c, dead) {
+			n.Shutdown()
+		}
+		meet(othersThan(c, dead)...)
+		c.Publish(files{"f": "two"})
+	})
+}

@@ -14,14 +14,15 @@ import (
 
 // The noteHandler passes on what the origin has signed, and says which versions this server holds.
 type noteHandler struct {
-	store    Store
-	board    *bulletin.Board
-	versions *versionGate
-	gate     *objectGate
-	limits   *limits
-	fence    func() []byte      // [Config.Fence]
-	onFence  func([]byte) error // [Config.OnFence]
-	stopping context.Context
+	store      Store
+	board      *bulletin.Board
+	versions   *versionGate
+	gate       *objectGate
+	limits     *limits
+	fence      func() []byte                       // [Config.Fence]
+	onFence    func([]byte) error                  // [Config.OnFence]
+	onWarrants func(context.Context, []byte) error // [Config.OnWarrants]
+	stopping   context.Context
 }
 
 func (n *noteHandler) root(w *reply, r *http.Request, number string) error {

@@ -1,7 +1,11 @@
 package serve
 
 import (
+	"errors"
 	"net/http"
+
+	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -21,6 +25,25 @@ func (n *noteHandler) takeFence(w *reply, r *http.Request, _ string) error {
 		return badRequest(err)
 	}
 	if err := n.onFence(note); err != nil {
+		return unavailable{err}
+	}
+	return w.send(plainText, nil)
+}
+
+// takeWarrants answers [wire.PathWarrants].
+func (n *noteHandler) takeWarrants(w *reply, r *http.Request, _ string) error {
+	if n.onWarrants == nil {
+		return refusal{http.StatusNotFound, "only the origin takes a checkpoint"}
+	}
+	data, release, err := n.limits.readBody(w, r, checkpoint.MaxSize)
+	if err != nil {
+		return err
+	}
+	defer release()
+	switch err := n.onWarrants(r.Context(), data); {
+	case errors.Is(err, fail.ErrCorrupt):
+		return badRequest(err)
+	case err != nil:
 		return unavailable{err}
 	}
 	return w.send(plainText, nil)

@@ -52,6 +52,7 @@ func (h handlers) routes() []route {
 		{wire.PathRootsBefore, "root", http.MethodGet, uplink.Announcing, h.notes.rootsBefore},
 		{wire.PathRoot, "root", http.MethodGet, uplink.Reading, h.notes.root},
 		{wire.PathFence, "keys", http.MethodPost, uplink.Announcing, h.notes.takeFence},
+		{wire.PathWarrants, "keys", http.MethodPost, uplink.Reading, h.notes.takeWarrants},
 		{wire.PathKeyList, "keys", http.MethodGet, uplink.Reading, h.notes.keyList},
 		{wire.PathHeartbeat, "heartbeat", http.MethodGet, uplink.Reading, h.notes.heartbeat},
 		{wire.PathMirrors, "mirrors", http.MethodGet, uplink.Reading, h.notes.mirrors},

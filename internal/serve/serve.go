@@ -97,6 +97,8 @@ type Config struct {
 	IsPublic func(object.ID) bool
 	// HasExpired, if set, knows of versions that have expired though the checkpoint, which is behind, has their tags.
 	HasExpired func(version uint64) bool
+	// OnWarrants, if set, takes a checkpoint that anyone has sent, unverified.
+	OnWarrants func(context.Context, []byte) error
 	// Hub, if set, has the shreds to push to mirrors.
 	Hub *feed.Hub
 	// Fence, if set, returns the key list of a recovery that the server has heard of and is no part of, or nil.
@@ -188,7 +190,7 @@ func (s *Server) newHandlers() (h handlers) {
 	h.shreds = &shredHandler{hub: s.Hub, board: s.Board, gate: s.gate, limits: s.limits, stopping: s.stopping}
 	h.notes = &noteHandler{
 		store: s.Store, board: s.Board, versions: versions, gate: s.gate, limits: s.limits,
-		fence: s.Fence, onFence: s.OnFence, stopping: s.stopping,
+		fence: s.Fence, onFence: s.OnFence, onWarrants: s.OnWarrants, stopping: s.stopping,
 	}
 	h.status = &statusHandler{
 		store: s.Store, board: s.Board, node: s.Node, versions: versions, limits: s.limits,

@@ -1,6 +1,6 @@
 # A lost disk's key erased a file after a recovery
 
-State: partly fixed (the retired key can still revoke keys and withhold files)
+State: partly fixed (the retired key can still use up tags' and write-once names for a week)
 
 **Found by** a model that tested the faults that the journal and manual record.
 
@@ -20,3 +20,13 @@ To suspend it instead would stop the publisher just the same, and would put a ke
 **A second reading,** by a model that wrote none of this: it holds only for today's format, in which the online key alone signs a revocation. The admin's and registrars' keys need be on no node's disk. Left to try: whoever revokes signs that, the checkpoint carries the signature, and a late revocation counts only with it.
 
 That was not built. `TestKnownARetiredKeyRevokesNothingAfterARecovery` shows what remains.
+
+## In 0.9.0
+
+A late revocation or takedown now counts only with its warrant, and the code that gave the others is gone. `status` names them, in case they are true. Orders from before 0.8.0 get their warrants at the admin's next `slipway takedown`, and are then erased when they come back.
+
+**Test.** `TestARetiredKeysWordAloneRevokesAndWithholdsNothingButIsReported`, `TestALateTakedownWithNoWarrantIsOnlyReported` and `TestAnOrderFromBeforeWarrantsGetsOneWhenTheOrdersAreListed` replace both expected failures.
+
+**Cost.** A true act with no warrant, which the recovery missed, must be given again. That is one from before 0.8.0, or a revocation that a full checkpoint had no room to sign.
+
+**What remains.** Names of tags and of write-once files have no warrants, since publishers make them by the thousand. To ignore them would let a lost version's name take other bytes. `--stolen` and `rotate` end that week.

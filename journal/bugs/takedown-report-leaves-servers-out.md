@@ -13,3 +13,7 @@ State: partly fixed
 **Test.** `cmd/slipway/testdata/takedown.txt`. `TestKnownATakedownsReportCountsACache` shows what remains.
 
 **Cost.** Two lines on standard error.
+
+## In 0.9.0
+
+[Redirectors with a key](takedown-succeeds-while-a-redirector-gives-the-file.md) are counted. Exports are not.

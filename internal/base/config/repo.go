@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -64,7 +65,7 @@ func (r Repo) Marshal() ([]byte, error) {
 // Save writes the repo.toml durably.
 func (r Repo) Save(path string) error {
 	text, err := r.Marshal()
-	if err != nil {
+	if err := errors.Join(err, CheckIsFile(path)); err != nil {
 		return err
 	}
 	return durable.WriteFile(LinkTarget(path), text, 0o644)

@@ -16,6 +16,17 @@ import (
 // environmentPrefix marks a file's name that stands for a variable's text, as in env:MIRROR_KEY.
 const environmentPrefix = "env:"
 
+// IsVariable reports whether a file's name stands for a variable's text.
+func IsVariable(path string) bool { return strings.HasPrefix(path, environmentPrefix) }
+
+// CheckIsFile refuses a variable in place of a file that must be written, or that has notes beside it.
+func CheckIsFile(path string) error {
+	if IsVariable(path) {
+		return fail.As(fail.ErrUsage, "%s names a variable, and this command must write to that file or beside it: give a file's path", path)
+	}
+	return nil
+}
+
 // open opens a file, or the variable that its name stands for.
 func open(path string) (io.ReadCloser, error) {
 	name, isVariable := strings.CutPrefix(path, environmentPrefix)

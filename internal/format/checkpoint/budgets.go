@@ -29,7 +29,7 @@ func budgetOf(s section) (_ Budget, has bool) {
 		return ForSuiteDates, true
 	case grants, grantGroups:
 		return ForGrants, true
-	case warrants:
+	case warrants, signedOrders:
 		return ForWarrants, true
 	default:
 		return 0, false

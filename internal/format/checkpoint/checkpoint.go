@@ -18,6 +18,7 @@ import (
 	"io"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 )
 
@@ -36,6 +37,8 @@ type Checkpoint struct {
 	records *node
 	tags    []Tag // decoded from the records
 	used    [budgets]uint64
+	// moved are the subjects of the warrants that have a [Warrant.Order].
+	moved []object.ID
 }
 
 // followedBy returns the checkpoint that some changes have made of c.
@@ -44,7 +47,7 @@ func (c *Checkpoint) followedBy(signed trust.SignedCheckpoint, records *node, ch
 	if err != nil {
 		return nil, err
 	}
-	return &Checkpoint{signed, PositionOf(signed.Checkpoint), records, tags, c.usedAfter(changes)}, nil
+	return &Checkpoint{signed, PositionOf(signed.Checkpoint), records, tags, c.usedAfter(changes), c.movedAfter(changes)}, nil
 }
 
 // Signed returns the note, and what it says.

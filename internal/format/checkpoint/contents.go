@@ -22,28 +22,29 @@ const Recent = 10_000
 type section byte
 
 const (
-	ancestors   section = 'a'
-	dateGroups  section = 'j'
-	dates       section = 'd'
-	endings     section = 'x'
-	endingsFrom section = 'y'
-	grants      section = 'g'
-	grantGroups section = 'k'
-	ids         section = 'i'
-	idsFrom     section = 'f'
-	immutable   section = 'w'
-	members     section = 'm'
-	oldIDs      section = 'u'
-	recoveries  section = 'r'
-	revisions   section = 'o'
-	stages      section = 's'
-	stagings    section = 'e'
-	suiteDates  section = 'h'
-	tags        section = 'n'
-	takedowns   section = 't'
-	tombstones  section = 'z'
-	versions    section = 'v'
-	warrants    section = 'q'
+	ancestors    section = 'a'
+	dateGroups   section = 'j'
+	dates        section = 'd'
+	endings      section = 'x'
+	endingsFrom  section = 'y'
+	grants       section = 'g'
+	grantGroups  section = 'k'
+	ids          section = 'i'
+	idsFrom      section = 'f'
+	immutable    section = 'w'
+	members      section = 'm'
+	oldIDs       section = 'u'
+	recoveries   section = 'r'
+	revisions    section = 'o'
+	signedOrders section = 'p'
+	stages       section = 's'
+	stagings     section = 'e'
+	suiteDates   section = 'h'
+	tags         section = 'n'
+	takedowns    section = 't'
+	tombstones   section = 'z'
+	versions     section = 'v'
+	warrants     section = 'q'
 )
 
 // key is that of the section's only record or, in a ring, of the count of all that it ever had.
@@ -278,7 +279,8 @@ func (c *Checkpoint) Contents() (Contents, error) {
 		case immutable, tombstones, suiteDates:
 			all.Paths.read(r.key, in)
 		case warrants:
-			all.Warrants = append(all.Warrants, readWarrant(r.key[1:], in.data))
+			w, _ := c.Warrant(readWarrant(r.key[1:], nil).Subject)
+			all.Warrants = append(all.Warrants, w)
 		case members:
 			all.Cluster = readCluster(in)
 		case recoveries:

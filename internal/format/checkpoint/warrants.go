@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -17,6 +18,8 @@ type Warrant struct {
 	Subject   object.ID         `json:"subject"` // from [OrderSubject], [RevocationSubject] or [PatternSubject]
 	Signer    ed25519.PublicKey `json:"signer"`
 	Signature []byte            `json:"signature"`
+	// Order is the one that was signed, if that now stands under another number or stamp.
+	Order *trust.Order `json:"order,omitempty"`
 }
 
 // OrderSubject stands for an order as it was given.
@@ -57,26 +60,95 @@ func readWarrant(subject string, value []byte) Warrant {
 	return w
 }
 
-// AddWarrant adds one, in place of any with its subject.
-func (d *Draft) AddWarrant(w Warrant) { d.set(w.key(), w.value()) }
+func (w Warrant) orderKey() string { return signedOrders.key() + string(w.Subject[:]) }
 
-// Warrant returns the one with a subject, unverified.
-func (c *Checkpoint) Warrant(subject object.ID) (_ Warrant, found bool) {
-	value := c.table().get(Warrant{Subject: subject}.key())
-	return readWarrant(string(subject[:]), []byte(value)), value != ""
+// encodeSigned has the fields of an order that [OrderSubject] covers.
+func encodeSigned(o trust.Order) []byte {
+	data := append(binary.AppendUvarint(nil, o.ID), o.File[:]...)
+	data = appendBytes(binary.AppendUvarint(data, uint64(o.Stamp)), o.Reason)
+	data = binary.AppendUvarint(data, uint64(len(o.Objects)))
+	for _, id := range o.Objects {
+		data = append(data, id[:]...)
+	}
+	return data
 }
 
-// OrdersUnknownTo yields the orders in force in c that have a warrant which a later checkpoint lacks. Neither is verified.
+func readSigned(in *reader) trust.Order {
+	o := trust.Order{ID: in.number()}
+	in.fill(o.File[:])
+	o.Stamp, o.Reason = int64(in.number()), string(in.bytes())
+	in.list(func() {
+		var id object.ID
+		in.fill(id[:])
+		o.Objects = append(o.Objects, id)
+	})
+	return o
+}
+
+// AddWarrant adds one, in place of any with its subject.
+func (d *Draft) AddWarrant(w Warrant) {
+	d.set(w.key(), w.value())
+	if w.Order != nil {
+		d.set(w.orderKey(), encodeSigned(*w.Order))
+	}
+}
+
+// Warrant returns the one with a subject, unverified. Any order that it has is the subject's.
+func (c *Checkpoint) Warrant(subject object.ID) (_ Warrant, found bool) {
+	value := c.table().get(Warrant{Subject: subject}.key())
+	w := readWarrant(string(subject[:]), []byte(value))
+	if signed := c.table().get(w.orderKey()); signed != "" {
+		if order := readSigned(&reader{data: []byte(signed)}); OrderSubject(order) == subject {
+			w.Order = &order
+		}
+	}
+	return w, value != ""
+}
+
+// OrdersUnknownTo yields, as they were signed, the orders in force in c that have a warrant which a later checkpoint lacks. Neither is verified.
 func (c *Checkpoint) OrdersUnknownTo(later *Checkpoint) iter.Seq2[trust.Order, Warrant] {
 	return func(yield func(trust.Order, Warrant) bool) {
+		if c == nil {
+			return
+		}
 		note, _ := trust.ParseTakedowns([]byte(c.table().get(takedowns.key()))) // or it has none
+		inForce := map[object.ID]trust.Order{}
 		for _, order := range note.Orders {
+			if order.Lifted {
+				continue
+			}
+			inForce[order.File] = order
 			w, found := c.Warrant(OrderSubject(order))
-			if found && !order.Lifted && later.table().get(w.key()) != string(w.value()) && !yield(order, w) {
+			if found && later.table().get(w.key()) != string(w.value()) && !yield(order, w) {
+				return
+			}
+		}
+		for _, subject := range c.moved {
+			w, found := c.Warrant(subject)
+			if !found || w.Order == nil || later.table().get(w.key()) == string(w.value()) {
+				continue
+			}
+			now, stands := inForce[w.Order.File]
+			signed := *w.Order
+			signed.Versions = now.Versions
+			if stands && OrderSubject(now) != subject && !yield(signed, w) {
 				return
 			}
 		}
 	}
+}
+
+// movedAfter returns [Checkpoint.moved] once some records have changed.
+func (c *Checkpoint) movedAfter(changes []record) (subjects []object.ID) {
+	if c != nil {
+		subjects = slices.Clip(c.moved)
+	}
+	for _, r := range changes {
+		if section(r.key[0]) == signedOrders && c.table().get(r.key) == "" {
+			subjects = append(subjects, readWarrant(r.key[1:], nil).Subject)
+		}
+	}
+	return subjects
 }
 
 // WarrantsUnknownTo returns those for c's orders in force, revocations and patterns that a later checkpoint lacks. They are unverified.

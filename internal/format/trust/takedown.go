@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// MaxTakedownsNote bounds the note, in bytes. It has room for about 10,000 orders.
+	// MaxTakedownsNote bounds the note, in bytes. It has room for about 20,000 orders, once they are [Takedowns.Fitted].
 	MaxTakedownsNote = 4 << 20
 	// MaxReason bounds an order's reason, in bytes.
 	MaxReason = 1024
@@ -118,6 +118,36 @@ func (t Takedowns) CoversPatch(version uint64) bool {
 	return slices.ContainsFunc(t.Orders, func(o Order) bool {
 		return len(o.Versions) > 0 && version <= slices.Max(o.Versions)
 	})
+}
+
+// shortReason stands for the reason of an order that has made room for later ones.
+const shortReason = "see the audit log"
+
+// Fitted returns orders that would overfill a note with the reasons of the oldest cut, first of those that are lifted.
+// They also keep only the versions that matter. It makes room for some more, so that this is seldom needed.
+func (t Takedowns) Fitted() Takedowns {
+	const signatureRoom, spare = 1 << 10, MaxTakedownsNote / 16
+	excess := len(encode(&t)) + signatureRoom - MaxTakedownsNote
+	if excess <= 0 {
+		return t
+	}
+	t.Orders = slices.Clone(t.Orders)
+	sizeOf := func(o Order) int { return len(encode(&Takedowns{Orders: []Order{o}})) }
+	for _, lifted := range []bool{true, false} {
+		for i, order := range t.Orders[:len(t.Orders)-1] {
+			if order.Lifted != lifted || excess+spare <= 0 {
+				continue
+			}
+			short := order
+			if len(order.Reason) > len(shortReason) {
+				short.Reason = shortReason
+			}
+			last := slices.Max(slices.Concat([]uint64{0}, order.Versions))
+			short.Versions = slices.DeleteFunc(slices.Clone(order.Versions), func(v uint64) bool { return v != 0 && v != last })
+			t.Orders[i], excess = short, excess-sizeOf(order)+sizeOf(short)
+		}
+	}
+	return t
 }
 
 // Validate reports why the note could not be signed.

@@ -20,6 +20,7 @@ type Admin struct {
 
 	repoFile string
 	keyFile  string
+	timeout  time.Duration
 	repo     config.Repo
 	key      *credential.Credential
 	origin   *control.Client
@@ -48,7 +49,7 @@ func OpenFor(need control.Permission, repoFile, keyFile string, timeout time.Dur
 		return nil, err
 	}
 	client.TrustJoining()
-	return &Admin{repoFile: repoFile, keyFile: keyFile, repo: repo, key: key, origin: client}, nil
+	return &Admin{repoFile: repoFile, keyFile: keyFile, timeout: timeout, repo: repo, key: key, origin: client}, nil
 }
 
 // Close drops the connections to the origin.

@@ -34,7 +34,7 @@ func (a *Admin) withLatestRecovery(ctx context.Context) (string, error) {
 	if trust.Epoch(ticket.Version) <= a.notedEpoch() {
 		return a.repo.Authority, nil
 	}
-	chain, _, err := a.readChain(ctx)
+	chain, _, err := a.readChain(ctx, 0)
 	if err != nil {
 		return "", err
 	}

@@ -98,7 +98,7 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 	if err := a.origin.FindTrueOrigin(ctx); err != nil {
 		return err
 	}
-	suspended, inForce, err := a.allGrants(ctx)
+	suspended, inForce, err := a.allGrants(ctx, control.GrantQuery{Name: name})
 	if err != nil {
 		return err
 	}

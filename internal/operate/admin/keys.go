@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -49,10 +51,13 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 	if err := a.refuseIfOrdersLost(ctx); err != nil {
 		return trust.KeyList{}, err
 	}
-	for {
-		chain, err := a.rotateOnce(ctx, root, abandon, saved)
+	for hold := time.Second; ; hold *= 2 {
+		chain, err := a.rotateOnce(ctx, root, abandon, saved, hold)
 		if errors.Is(err, control.ErrHeadMoved) {
-			continue
+			if hold < control.MaxKeysHold {
+				continue
+			}
+			err = fail.As(fail.ErrUnavailable, "the key was not replaced, since signing its list and noting that beside the root key took over %v, and publishes went on", hold)
 		}
 		if err != nil {
 			return trust.KeyList{}, err
@@ -65,14 +70,14 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 }
 
 // readChain returns the origin's key lists and its head, which stands still for a moment.
-func (a *Admin) readChain(ctx context.Context) (_ *trust.Chain, head uint64, _ error) {
+func (a *Admin) readChain(ctx context.Context, hold time.Duration) (_ *trust.Chain, head uint64, _ error) {
 	chain, err := a.repo.Chain()
 	if err != nil {
 		return nil, 0, err
 	}
 	keys := control.Keys{More: true}
 	for keys.More {
-		if keys, err = control.ReadKeys.Do(ctx, a.origin, control.KeysQuery{After: chain.Seq()}); err != nil {
+		if keys, err = control.ReadKeys.Do(ctx, a.origin, control.KeysQuery{After: chain.Seq(), Hold: hold}); err != nil {
 			return nil, 0, err
 		}
 		if chain, err = state.Extend(chain, keys.Lists); err != nil {
@@ -82,8 +87,8 @@ func (a *Admin) readChain(ctx context.Context) (_ *trust.Chain, head uint64, _ e
 	return chain, keys.Head, nil
 }
 
-func (a *Admin) rotateOnce(ctx context.Context, root RootKey, abandon uint64, saved Saved) (*trust.Chain, error) {
-	chain, head, err := a.readChain(ctx)
+func (a *Admin) rotateOnce(ctx context.Context, root RootKey, abandon uint64, saved Saved, hold time.Duration) (*trust.Chain, error) {
+	chain, head, err := a.readChain(ctx, hold)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -22,6 +24,9 @@ import (
 // AddMember admits a new origin node and writes its config to a new file. The
 // node gets a vote once it has been started and has caught up.
 func (a *Admin) AddMember(ctx context.Context, address, file string) error {
+	if err := config.CheckIsFile(a.repoFile); err != nil {
+		return err
+	}
 	cluster, err := a.readCluster(ctx)
 	if err != nil {
 		return err
@@ -45,6 +50,9 @@ func (a *Admin) AddMember(ctx context.Context, address, file string) error {
 // RemoveMember takes the node at address out of the origin for good. Whoever has
 // the new repo.toml no longer takes its credential for an origin's.
 func (a *Admin) RemoveMember(ctx context.Context, address string) error {
+	if err := config.CheckIsFile(a.repoFile); err != nil {
+		return err
+	}
 	before := a.repo
 	cluster, err := a.readCluster(ctx)
 	if err != nil {
@@ -65,6 +73,32 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	cluster.Removed = append(cluster.Removed, cluster.Members[i].ID)
 	cluster.Members = slices.Delete(cluster.Members, i, i+1)
 	return a.saveMembership(cluster)
+}
+
+// RetireMember is RemoveMember, and then replaces the online key, which stays on that node's disk.
+func (a *Admin) RetireMember(ctx context.Context, address, rootKeyFile string) (trust.KeyList, error) {
+	root, err := LoadRootKey(rootKeyFile, a.repo)
+	if err == nil {
+		err = CheckWritable(root.ListsFile)
+	}
+	if err != nil {
+		return trust.KeyList{}, fmt.Errorf("nothing has changed, because that node's disk has the online key, and only the root key can replace it: %w; "+
+			"give --root-key FILE or, if the disk is destroyed or stays safe until you run slipway rotate, --keep-online-key", err)
+	}
+	if err := a.RemoveMember(ctx, address); err != nil {
+		return trust.KeyList{}, err
+	}
+	remaining, err := Open(a.repoFile, a.keyFile, a.timeout) // which no longer trusts that node
+	if err != nil {
+		return trust.KeyList{}, err
+	}
+	defer remaining.Close()
+	remaining.ReadState = a.ReadState
+	list, err := remaining.Rotate(ctx, rootKeyFile)
+	if err != nil {
+		return list, fmt.Errorf("%s has been removed, but its disk can sign versions until you run slipway rotate: %w", address, err)
+	}
+	return list, nil
 }
 
 // Vouch tells the node at address that its disk is the one it last ran on, so
@@ -93,7 +127,10 @@ func (a *Admin) readCluster(ctx context.Context) (control.Cluster, error) {
 	}
 	a.repo.Authority = authority
 	now := a.repoOf(cluster)
-	if now.Authority != saved || slices.ContainsFunc(now.Origins, func(o string) bool { return !slices.Contains(a.repo.Origins, o) }) {
+	changed := now.Authority != saved || slices.ContainsFunc(now.Origins, func(o string) bool { return !slices.Contains(a.repo.Origins, o) })
+	if changed && config.IsVariable(a.repoFile) {
+		slog.Warn("the origin's members have changed, and a variable can't be updated: run this with repo.toml as a file, and hand that out")
+	} else if changed {
 		err = a.saveMembership(cluster)
 	}
 	return cluster, err

@@ -2,15 +2,18 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
@@ -22,7 +25,7 @@ const (
 
 // AwaitMirrored waits until a listed mirror has saved the origin's checkpoint, so that what the admin has
 // just done would outlast the origin's disks. It returns that mirror's name, or none after wait.
-// listed says that there was a mirror to wait for.
+// listed is false only if the origin has said that there is no mirror to wait for.
 func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name string, listed bool) {
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
@@ -33,11 +36,11 @@ func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name str
 		return a.readNews(ctx, wire.NewClient(url, client))
 	})
 	if newest.at.Seq == 0 {
-		return "", false
+		return "", true
 	}
-	grants, err := a.Grants(ctx)
+	grants, err := a.findGrants(ctx, control.GrantQuery{Role: credential.Mirror})
 	if err != nil {
-		return "", false
+		return "", true
 	}
 	revoked := func(m trust.Mirror) bool { // a follower's list may still have it
 		return !slices.ContainsFunc(grants, func(g control.Grant) bool { return g.Name == m.Name })
@@ -69,16 +72,19 @@ func (a *Admin) readNews(ctx context.Context, node *wire.Client) (originNews, er
 	if err != nil {
 		return originNews{}, err
 	}
-	for chain.Seq() < head.KeySeq {
-		note, err := node.KeyList(ctx, chain.Seq()+1)
-		if err != nil {
-			return originNews{}, err
-		}
-		if chain, err = chain.Extend(note); err != nil {
-			return originNews{}, err
-		}
+	note, err := node.KeyList(ctx, head.KeySeq)
+	if err != nil {
+		return originNews{}, err
 	}
-	note, err := node.Mirrors(ctx)
+	keys, err := chain.OpenKeyList(note)
+	if err != nil {
+		return originNews{}, err
+	}
+	chain = chain.Under(keys)
+	note, err = node.Mirrors(ctx)
+	if errors.Is(err, fail.ErrNotFound) { // none has ever been listed
+		return originNews{chain: chain, at: head.Checkpoint}, nil
+	}
 	if err != nil {
 		return originNews{}, err
 	}

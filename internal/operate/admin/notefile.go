@@ -30,6 +30,9 @@ func noteFile(keyFile, suffix string) string {
 // existingNotes returns the files to read. There are two if the key has been used both
 // through a symlink with notes of its own, and by another path.
 func existingNotes(keyFile, suffix string) []string {
+	if config.IsVariable(keyFile) {
+		return nil
+	}
 	names := slices.Compact([]string{keyFile + suffix, config.LinkTarget(keyFile) + suffix})
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, err := os.Stat(name)
@@ -45,6 +48,9 @@ func isDangling(link string) bool {
 
 // CheckWritable finds out early that a file can't be replaced.
 func CheckWritable(file string) error {
+	if err := config.CheckIsFile(file); err != nil {
+		return err
+	}
 	probe, err := os.CreateTemp(filepath.Dir(config.LinkTarget(file)), ".slipway-*")
 	if err != nil {
 		return fmt.Errorf("%s must be written: %w", file, err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
@@ -49,13 +50,19 @@ func (a *Admin) note(edit func(*Notes) error) {
 
 // editNotes waits for any other command that is editing them.
 func editNotes(file, rootKey string, edit func(*Notes) error) error {
+	if config.IsVariable(file) {
+		return errors.New("the key comes from a variable")
+	}
 	lock := flock.New(file + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err
 	}
 	defer lock.Close()
 	notes, err := readNotes(file)
-	if err != nil || notes.RootKey != rootKey { // a damaged copy is replaced
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // they may be the only record of an order
+		return fmt.Errorf("%w; mend %s, or move it away", err, file)
+	}
+	if notes.RootKey != rootKey {
 		notes = Notes{Format: notesFormat, RootKey: rootKey}
 	}
 	if err := edit(&notes); err != nil {
@@ -78,6 +85,9 @@ func (a *Admin) noteOrders(ctx context.Context) {
 
 // HasNoted reports whether the notes have an order.
 func (a *Admin) HasNoted(order trust.Order) bool {
+	if config.IsVariable(a.keyFile) {
+		return false
+	}
 	notes, _ := readNotes(noteFile(a.keyFile, notesSuffix)) // or none
 	return slices.ContainsFunc(notes.Orders, func(noted trust.Order) bool { return noted.File == order.File && !noted.Lifted })
 }
@@ -106,21 +116,16 @@ func (a *Admin) noteRevoking(keys []string, revoke func() error) error {
 }
 
 // NoteTag notes a tag that the admin's key has just made or deleted, and does nothing for any other key.
-// Unlike a revocation, that isn't worth replacing damaged notes, which may yet be mended.
 func NoteTag(keyFile, rootKey string, fetch func() (checkpoint.Tag, error)) error {
 	key, err := credential.Load(keyFile)
 	if err != nil || key.Role != credential.Admin {
 		return err
 	}
-	file := noteFile(keyFile, notesSuffix)
-	if _, err := readNotes(file); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w", file, err)
-	}
 	tag, err := fetch()
 	if err != nil {
 		return err
 	}
-	return editNotes(file, rootKey, func(notes *Notes) error {
+	return editNotes(noteFile(keyFile, notesSuffix), rootKey, func(notes *Notes) error {
 		i := slices.IndexFunc(notes.Tags, func(t checkpoint.Tag) bool { return t.Name == tag.Name })
 		if i < 0 {
 			notes.Tags = append(notes.Tags, tag)
@@ -222,7 +227,7 @@ func readNotes(name string) (notes Notes, _ error) {
 
 // CheckNotesReachable fails if a key file is named, and neither it nor any notes are there.
 func CheckNotesReachable(keyFile string) error {
-	if keyFile == "" || len(existingNotes(keyFile, notesSuffix))+len(existingNotes(keyFile, oldOrdersSuffix)) > 0 {
+	if keyFile == "" || config.IsVariable(keyFile) || len(existingNotes(keyFile, notesSuffix))+len(existingNotes(keyFile, oldOrdersSuffix)) > 0 {
 		return nil
 	}
 	if _, err := os.Stat(keyFile); err != nil {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -31,5 +32,16 @@ func (a *Admin) Record(ctx context.Context, query control.RecordQuery) iter.Seq2
 
 // Grants returns the keys in force, by name.
 func (a *Admin) Grants(ctx context.Context) ([]control.Grant, error) {
-	return control.ReadGrants.Do(ctx, a.origin, control.None{})
+	return a.findGrants(ctx, control.GrantQuery{})
+}
+
+func (a *Admin) findGrants(ctx context.Context, q control.GrantQuery) ([]control.Grant, error) {
+	found := []control.Grant{}
+	for q.Paged = true; ; q.After = found[len(found)-1].Name {
+		page, err := control.ReadGrants.Do(ctx, a.origin, q)
+		page = slices.DeleteFunc(page, func(g control.Grant) bool { return !q.Matches(g) })
+		if found = append(found, page...); err != nil || len(page) == 0 || q.Name != "" {
+			return found, err
+		}
+	}
 }

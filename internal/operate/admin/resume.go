@@ -32,7 +32,7 @@ func (a *Admin) Resume(ctx context.Context, names []string) (done Resumed, _ err
 	if _, err := a.readCluster(ctx); err != nil { // this also tells repo.toml of the recovery
 		return done, err
 	}
-	suspended, inForce, err := a.allGrants(ctx)
+	suspended, inForce, err := a.allGrants(ctx, control.GrantQuery{})
 	if err != nil {
 		return done, err
 	}
@@ -67,11 +67,11 @@ func isNotedAsRevoked(all []Notes, key string) bool {
 }
 
 // allGrants returns the keys that haven't ended. It reads the suspended ones first, since one may be resumed meanwhile.
-func (a *Admin) allGrants(ctx context.Context) (suspended []control.Suspension, inForce []control.Grant, err error) {
+func (a *Admin) allGrants(ctx context.Context, q control.GrantQuery) (suspended []control.Suspension, inForce []control.Grant, err error) {
 	if suspended, err = a.Suspended(ctx); err != nil {
 		return nil, nil, err
 	}
-	inForce, err = a.Grants(ctx)
+	inForce, err = a.findGrants(ctx, q)
 	return suspended, inForce, err
 }
 

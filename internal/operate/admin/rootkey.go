@@ -36,7 +36,7 @@ const (
 // LoadRootKey reads a repository's root key.
 func LoadRootKey(file string, repo config.Repo) (RootKey, error) {
 	signer, err := credential.LoadSigner(file)
-	if err != nil {
+	if err := errors.Join(err, config.CheckIsFile(file)); err != nil {
 		return RootKey{}, err
 	}
 	if signer.Public() != repo.RootKey {

@@ -63,14 +63,20 @@ func (a *Admin) Lift(ctx context.Context, id uint64) error {
 }
 
 // Compliance returns the orders and each server's state, once none that is in
-// touch is still at work or wait has passed.
+// touch is still at work or wait has passed. It signs any order that has no warrant.
 func (a *Admin) Compliance(ctx context.Context, wait time.Duration) (control.Compliance, error) {
 	pending := func(s control.ServerCompliance) bool { return s.State == control.Pending }
 	deadline := time.Now().Add(wait)
-	for {
+	for signed := false; ; {
 		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
 		if err != nil {
 			return report, err
+		}
+		if !signed {
+			if err := a.signOrders(ctx, report); err != nil {
+				return report, err
+			}
+			signed = true
 		}
 		if !slices.ContainsFunc(report.Servers, pending) || !time.Now().Before(deadline) {
 			return report, nil

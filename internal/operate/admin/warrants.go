@@ -31,6 +31,16 @@ func (a *Admin) countersign(ctx context.Context, subjects ...object.ID) error {
 	return nil
 }
 
+func (a *Admin) signOrders(ctx context.Context, report control.Compliance) error {
+	var subjects []object.ID
+	for _, order := range report.Orders {
+		if _, unsigned := slices.BinarySearch(report.Unsigned, order.ID); unsigned {
+			subjects = append(subjects, checkpoint.OrderSubject(order))
+		}
+	}
+	return a.countersign(ctx, subjects...)
+}
+
 func revocationsOf(keys []string) (subjects []object.ID) {
 	for _, key := range keys {
 		subjects = append(subjects, checkpoint.RevocationSubject(checkpoint.HashKey(key)))

@@ -18,6 +18,8 @@ import (
 const (
 	// fleetKey holds the names in [witnesses.fleet], in the store's metadata.
 	fleetKey = "fence/fleet"
+	// stoppedKey holds [Fence.Stopped] there.
+	stoppedKey = "fence/stopped"
 	// staleFor is how long after a pause a node's idea of who is in touch may be from before that.
 	staleFor = 5 * time.Second
 )
@@ -32,6 +34,7 @@ type witnesses struct {
 	fleet     []string
 	checkedIn map[string]time.Time
 	leaving   map[string]bool // by their last check-in
+	saved     []string        // under stoppedKey
 }
 
 func (w *witnesses) absence() absence {
@@ -86,6 +89,9 @@ func (f *Fence) loadWitnesses() {
 	w.checkedIn, w.leaving = map[string]time.Time{}, map[string]bool{}
 	data, _ := f.node.Store.Meta(fleetKey) // the store is open
 	_ = json.Unmarshal(data, &w.fleet)     // there is none before a mirror is listed
+	data, _ = f.node.Store.Meta(stoppedKey)
+	_ = json.Unmarshal(data, &w.saved)
+	f.SetStopped(w.saved)
 }
 
 // trackWitnesses follows the members and the mirror list, until ctx ends.
@@ -102,6 +108,15 @@ func (f *Fence) trackWitnesses(ctx context.Context) {
 			f.witnesses.noteContact(f.node.Members.Status().Members, time.Now())
 		}
 		f.updateFleet()
+		f.saveStopped()
+	}
+}
+
+func (f *Fence) saveStopped() {
+	stopped := f.Stopped()
+	data, _ := json.Marshal(stopped) // strings can't fail
+	if !slices.Equal(stopped, f.witnesses.saved) && f.node.Store.SetMetaLazily(stoppedKey, data) == nil {
+		f.witnesses.saved = stopped // only this goroutine changes it
 	}
 }
 

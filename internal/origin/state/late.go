@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,14 +15,13 @@ import (
 
 // No source can prove to a recovery that its checkpoint is the newest. So one that turns up
 // afterwards still counts, but only in the ways that can't let a publisher in or a file out:
-//   - Its revocations, expiries and takedowns take effect. Its lifts don't.
-//   - Of keys that the origin doesn't know, a mirror's lasting one comes into force and any other is
-//     suspended. Either is of use only with a certificate that the admin or a registrar issued.
+//   - Of keys that the origin doesn't know, a mirror's lasting one comes into force, one that has ended stays so, and any
+//     other is suspended. None is of use without a certificate that the admin or a registrar issued.
 //   - The names of its tags are taken, and so are its write-once paths. Its suites' dates count if they are later.
 //
-// Whoever has the retired key could thus revoke any key and withhold any file. So this holds only
-// for keys that recoveries retired, only until one is told of a theft or the key is rotated, and
-// for a week after the last recovery at most. What has a warrant needs none of that: see warrants.go.
+// Whoever has the retired key could thus use up names. So this holds only for keys that recoveries retired,
+// only until one is told of a theft or the key is rotated, and for a week after the last recovery at most.
+// A revocation or a takedown counts only with its warrant, and then at any time: see warrants.go.
 
 const (
 	lateWindow = 7 * 24 * time.Hour
@@ -35,7 +35,7 @@ type late struct {
 	KeySeq  uint64 `json:"keys,omitempty"`
 	Since   int64  `json:"since,omitempty"` // the recovery's stamp, or when the origin first ran after it
 	Running bool   `json:"running,omitempty"`
-	// Orders have been given again with a new stamp. Once lifted, they must not come back.
+	// Orders were given again on a retired key's word, by releases before 0.9.0.
 	Orders []LateOrder `json:"orders,omitempty"`
 	// Names are those that the admin has revoked since the recovery. No late grant revives one.
 	Names []string `json:"names,omitempty"`
@@ -87,8 +87,7 @@ func (s *State) Heeds(p checkpoint.Position) bool {
 	return s.Late.KeySeq != 0 && s.Late.KeySeq <= p.KeySeq && p.KeySeq < s.chain.Seq()
 }
 
-// LateCommands returns those that take such a checkpoint into force. A takedown among them has
-// the order as it was given, and needs the search of any other.
+// LateCommands returns those that take such a checkpoint into force.
 func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (commands []Command) {
 	if !s.Heeds(p) {
 		return nil
@@ -100,15 +99,33 @@ func (s *State) LateCommands(p checkpoint.Position, found checkpoint.Contents) (
 	for _, t := range s.lateTags(found.Tags) {
 		commands = append(commands, Command{By: by, LateTag: &t})
 	}
-	known := slices.Concat(identify(s.takedowns.Orders), s.Late.Orders)
-	for i, id := range identify(found.Takedowns.Orders) {
-		order := found.Takedowns.Orders[i]
-		own, _ := s.takedowns.Latest(order.File) // a later one has decided, even if it is lifted
-		if !order.Lifted && own.Stamp <= order.Stamp && !slices.Contains(known, id) {
-			commands = append(commands, Command{By: by, Takedown: &Takedown{Order: order, Late: &id}})
+	return commands
+}
+
+// Unwarranted describes the revocations and takedowns of such a checkpoint that are not in force, once its warrants are.
+// A thief may have signed them, or a release before 0.8.0.
+func (s *State) Unwarranted(p checkpoint.Position, found checkpoint.Contents) (acts []string) {
+	if !s.Heeds(p) {
+		return nil
+	}
+	live := map[checkpoint.KeyHash]string{}
+	for _, g := range s.allGrants() {
+		if !g.State.HasEnded() {
+			live[g.Key] = g.Name
 		}
 	}
-	return commands
+	for _, g := range found.Grants {
+		if name, isLive := live[g.Key]; isLive && g.State == checkpoint.Revoked {
+			acts = append(acts, fmt.Sprintf("a revocation of %q", name))
+		}
+	}
+	for _, order := range found.Takedowns.Orders {
+		_, weighed := s.checkpoint.Warrant(checkpoint.OrderSubject(order))
+		if !order.Lifted && !weighed && !checkpoint.Settles(s.takedowns.Takedowns, order) {
+			acts = append(acts, fmt.Sprintf("a takedown of SHA-256 %s", order.File))
+		}
+	}
+	return acts
 }
 
 // LatePaths returns the commands that take in the tombstones and suites' dates of versions that a recovery lost.
@@ -148,27 +165,26 @@ func (s *State) takeLatePaths(lost checkpoint.PathRules) error {
 	return nil
 }
 
-// lateGrants puts revocations first, since they free names.
+// lateGrants returns the keys that the origin doesn't know. Those that have ended come first, since they hold no name.
 func (t *grantTable) lateGrants(found []checkpoint.Grant) []LateGrant {
-	states := map[checkpoint.KeyHash]checkpoint.GrantState{}
+	known := map[checkpoint.KeyHash]bool{}
 	for _, g := range t.allGrants() {
-		states[g.Key] = g.State
+		known[g.Key] = true
 	}
-	var revoked, unknown []LateGrant
+	var ended, others []LateGrant
 	for _, g := range found {
-		own, known := states[g.Key]
 		switch {
-		case !known && g.State == checkpoint.Expired && len(t.Lapsed) >= keptLapsed: // it would only push out one that another checkpoint has
-		case g.State.Outlasts(own):
-			revoked = append(revoked, LateGrant{Grant: fromCheckpoint(g), State: g.State})
-		case known:
+		case known[g.Key]:
+		case g.State == checkpoint.Expired && len(t.Lapsed) >= keptLapsed: // it would only push out one that another checkpoint has
+		case g.State.HasEnded():
+			ended = append(ended, LateGrant{Grant: fromCheckpoint(g), State: g.State})
 		case SurvivesRecovery(g):
-			unknown = append(unknown, LateGrant{Grant: fromCheckpoint(g), State: g.State})
+			others = append(others, LateGrant{Grant: fromCheckpoint(g), State: g.State})
 		default:
-			unknown = append(unknown, LateGrant{Grant: fromCheckpoint(g), State: checkpoint.Suspended})
+			others = append(others, LateGrant{Grant: fromCheckpoint(g), State: checkpoint.Suspended})
 		}
 	}
-	return append(revoked, unknown...)
+	return append(ended, others...)
 }
 
 // takeLateGrant leaves alone a key that the admin has granted meanwhile, unless it is to end.
@@ -184,17 +200,6 @@ func (t *grantTable) takeLateGrant(g LateGrant, revokedNames []string, now time.
 		restored.State = checkpoint.Revoked
 	}
 	t.restoreGrant(restored, now)
-}
-
-func identify(orders []trust.Order) []LateOrder {
-	ids := make([]LateOrder, len(orders))
-	seen := map[LateOrder]int{}
-	for i, order := range orders {
-		first := LateOrder{File: order.File, Stamp: order.Stamp}
-		ids[i] = LateOrder{order.File, order.Stamp, seen[first]}
-		seen[first]++
-	}
-	return ids
 }
 
 func (t *grantTable) describeLateGrant(act *control.Act, g control.Grant) {
@@ -217,6 +222,17 @@ func (s *State) Unconfirmed() (ids []uint64) {
 		if order.Unconfirmed() {
 			ids = append(ids, order.ID)
 		}
+	}
+	return ids
+}
+
+func identify(orders []trust.Order) []LateOrder {
+	ids := make([]LateOrder, len(orders))
+	seen := map[LateOrder]int{}
+	for i, order := range orders {
+		first := LateOrder{File: order.File, Stamp: order.Stamp}
+		ids[i] = LateOrder{order.File, order.Stamp, seen[first]}
+		seen[first]++
 	}
 	return ids
 }

@@ -1,10 +1,13 @@
 package state
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
@@ -28,9 +31,6 @@ func (f *fixture) lateCommands(lost *fixture) []Command {
 
 func (f *fixture) heed(lost *fixture) {
 	for _, c := range f.lateCommands(lost) {
-		if c.Takedown != nil {
-			c.Takedown.Head = f.Head().Version
-		}
 		f.must(c)
 	}
 }
@@ -59,6 +59,8 @@ func TestWhatALateCheckpointDoesToKeys(t *testing.T) {
 	}
 	f.must(grantTo(mirrorKey("twice", "twice 2")))
 	f.must(Command{By: admin, Revoke: "banned"})
+	f.must(Command{By: admin, Revoke: "moved"}) // as its warrant would
+	f.Late.Names = []string{"banned"}
 	f.heed(lost)
 
 	got := map[checkpoint.KeyHash]checkpoint.GrantState{}
@@ -66,7 +68,7 @@ func TestWhatALateCheckpointDoesToKeys(t *testing.T) {
 		got[g.Key] = g.State
 	}
 	for key, want := range map[string]checkpoint.GrantState{
-		builder.Key: checkpoint.Revoked, "publisher": checkpoint.Suspended, "new": checkpoint.InForce,
+		builder.Key: checkpoint.InForce, "publisher": checkpoint.Suspended, "new": checkpoint.InForce,
 		"moved 1": checkpoint.Revoked, "moved 2": checkpoint.InForce, "banned 2": checkpoint.Revoked,
 		"twice 1": checkpoint.Revoked, "twice 2": checkpoint.InForce,
 	} {
@@ -79,31 +81,38 @@ func TestWhatALateCheckpointDoesToKeys(t *testing.T) {
 	}
 }
 
-func TestALateCheckpointTakesFilesDownOnceAndLiftsNothing(t *testing.T) {
-	lost := newFixture(t)
-	lost.must(lost.takedownOf("lifted late"))
-	lost.must(lost.takedownOf("down again"))
-	lost.must(Command{By: admin, Lift: 2})
-	f := lost.inNextEpoch(Restart{HeedsFrom: 1})
-	lost.must(Command{By: admin, Lift: 1})
-	lost.must(lost.takedownOf("down again"))
-	lost.must(lost.takedownOf("new"))
-	f.heed(lost)
-	for _, file := range []string{"lifted late", "down again", "new"} {
-		if !f.isDown(file) {
-			t.Errorf("%q is up", file)
-		}
+func TestARetiredKeysWordAloneRevokesAndWithholdsNothingButIsReported(t *testing.T) {
+	thief := newFixture(t)
+	thief.must(thief.takedownOf("true"))
+	f := thief.inNextEpoch(Restart{HeedsFrom: 1})
+	thief.must(Command{By: admin, Lift: 1})
+	thief.must(thief.takedownOf("sound"))
+	thief.must(Command{By: admin, Revoke: builder.Name})
+	f.heed(thief)
+	if !f.isDown("true") || f.isDown("sound") {
+		t.Errorf("the orders are %+v", f.takedowns.Orders)
 	}
-	f.must(Command{By: admin, Lift: 4})
-	f = f.restored()
-	f.heed(lost)
-	if f.isDown("new") {
-		t.Error("the order came back after the admin had lifted it")
+	f.must(f.change(builder, ""))
+	if acts := f.Unwarranted(thief.Checkpoint().Position(), thief.contents()); len(acts) != 2 {
+		t.Errorf("it reports %q", acts)
 	}
-	f.Late.Orders = nil // as after another recovery with no log
-	f.heed(lost)
-	if f.isDown("new") {
-		t.Error("the order came back after a later one was lifted")
+}
+
+func TestTheListOfTakedownsMakesRoomForMore(t *testing.T) {
+	f := newFixture(t)
+	f.must(Command{Raise: Version9})
+	var orders []trust.Order
+	for id := range uint64(980) {
+		orders = append(orders, trust.Order{ID: id + 1, File: object.Sum(fmt.Append(nil, id)), Reason: strings.Repeat("я", 512), Versions: []uint64{1}})
+	}
+	check(t, f.signOrders(orders))
+	for i := range 20 {
+		order := f.takedownOf(fmt.Sprint("later ", i))
+		order.Takedown.Order.Reason = orders[0].Reason
+		f.must(order)
+	}
+	if all := f.takedowns.Orders; !f.isDown("0") || !f.isDown("later 19") || all[len(all)-1].Reason != orders[0].Reason {
+		t.Error("an order is lost, or the last one's reason")
 	}
 }
 
@@ -112,6 +121,7 @@ func TestARetiredKeyHasNoSayAfterATheftOrARotation(t *testing.T) {
 	told, rotated := thief.inNextEpoch(Restart{}), thief.inNextEpoch(Restart{HeedsFrom: 1})
 	recoveredTwice := told.inNextEpoch(Restart{HeedsFrom: 2})
 	thief.must(Command{By: admin, Revoke: builder.Name})
+	thief.must(grantTo(mirrorKey("thief", "thief")))
 	underWay := rotated.lateCommands(thief)[0]
 	rotated.must(rotated.rotation(rotated.Head().Version))
 	rotated.fails(underWay, errNotHeeded)

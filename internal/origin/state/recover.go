@@ -105,6 +105,9 @@ func (s *State) recover(r Recover, now time.Time) error {
 	if err := s.adopt(chain, r.Secret); err != nil {
 		return err
 	}
+	if r.Version >= Version9 {
+		s.Version = r.Version
+	}
 	if err := s.signOrders(r.Takedowns); err != nil {
 		return err
 	}

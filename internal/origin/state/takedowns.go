@@ -17,9 +17,9 @@ type Takedown struct {
 	Head  uint64       `json:"head"`
 	// Replaces is the ID of an order in force against the same file, which is lifted in the same step.
 	Replaces uint64 `json:"replaces,omitempty"`
-	// Late is the order of a late checkpoint that this one gives again.
+	// Late is only in the logs of releases before 0.9.0, for an order that had no warrant.
 	Late *LateOrder `json:"late,omitempty"`
-	// Warrant is set in place of Late if that order has one.
+	// Warrant is that of another history's order, which this one gives again.
 	Warrant *checkpoint.Warrant `json:"warrant,omitempty"`
 }
 
@@ -124,7 +124,11 @@ func (s *State) signOrders(orders []trust.Order) error {
 		}
 	}
 	serial := trust.TakedownSerial(s.chain.Seq(), changes)
-	signed, err := s.signer.SignTakedowns(trust.Takedowns{Repository: s.chain.Repository(), Serial: serial, Orders: orders})
+	note := trust.Takedowns{Repository: s.chain.Repository(), Serial: serial, Orders: orders}
+	if s.AtVersion9() {
+		note = note.Fitted()
+	}
+	signed, err := s.signer.SignTakedowns(note)
 	if err != nil {
 		return fail.As(fail.ErrUsage, "%w", err)
 	}

@@ -47,6 +47,7 @@ func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warran
 		if crowdedOut[w.Subject] {
 			err = errNoRoomForWarrants
 		} else if allowed[w.Subject] && (isAdmin || !known) && w.IsBy(key) {
+			w.Order = nil
 			s.noteWarrant(&w)
 		}
 	}
@@ -54,9 +55,24 @@ func (s *State) countersign(by credential.Identity, warrants []checkpoint.Warran
 }
 
 func (s *State) noteWarrant(w *checkpoint.Warrant) {
-	if w != nil {
-		s.unsigned.warrants = append(s.unsigned.warrants, *w)
+	if w == nil {
+		return
 	}
+	noted := *w
+	if !s.AtVersion9() {
+		noted.Order = nil
+	}
+	s.unsigned.warrants = append(s.unsigned.warrants, noted)
+}
+
+// Unsigned returns the IDs of the confirmed orders in force that have no warrant.
+func (s *State) Unsigned() (ids []uint64) {
+	for _, order := range s.takedowns.Orders {
+		if _, signed := s.checkpoint.Warrant(checkpoint.OrderSubject(order)); !signed && !order.Lifted && !order.Unconfirmed() {
+			ids = append(ids, order.ID)
+		}
+	}
+	return ids
 }
 
 // Supersedes reports whether a checkpoint is of a retired key, and may have what this history lacks.
@@ -65,7 +81,7 @@ func (s *State) Supersedes(p checkpoint.Position) bool {
 }
 
 // WarrantedCommands returns those that take into force what such a checkpoint has warrants for.
-// A takedown among them is as from [State.LateCommands].
+// A takedown among them has the order as it was given, and needs the search of any other.
 func (s *State) WarrantedCommands(found *checkpoint.Checkpoint, admin ed25519.PublicKey) (commands []Command) {
 	if !s.Supersedes(found.Position()) {
 		return nil
@@ -86,6 +102,7 @@ func (s *State) WarrantedCommands(found *checkpoint.Checkpoint, admin ed25519.Pu
 		if !w.IsBy(admin) {
 			continue
 		}
+		w.Order = &order
 		if checkpoint.Settles(s.takedowns.Takedowns, order) {
 			commands = append(commands, Command{By: by, Settled: &w})
 			continue

@@ -85,7 +85,7 @@ func (c *Client) Learn(keyList []byte) { c.news.learn(keyList) }
 
 func (i *inquirer) learn(note []byte) {
 	list, genuine := i.open(note)
-	if !genuine || list.Seq == 1 || len(note) > MaxKeyList {
+	if !genuine || list.Seq == 1 {
 		return
 	}
 	i.mu.Lock()

@@ -193,7 +193,12 @@ type Keys struct {
 // A KeysQuery asks for the key lists above After. If that is 0, they all come in one reply.
 type KeysQuery struct {
 	After uint64 `json:"after,omitempty"`
+	// Hold is the longest that the head stands still afterwards, from 1 s to [MaxKeysHold].
+	Hold time.Duration `json:"hold,omitempty"`
 }
+
+// MaxKeysHold bounds how long a rotation may stop publishing.
+const MaxKeysHold = 16 * time.Second
 
 // A Rotation replaces the online key, provided that the head has not moved.
 type Rotation struct {

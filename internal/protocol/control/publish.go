@@ -189,7 +189,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 func (c *Client) sendRequest(try *attempt, request Request, intent []byte, changes iter.Seq2[manifest.Change, error], reply any) (whole bool, _ error) {
 	request.Sent = time.Now().UTC()
 	request.Nearest = c.idOf(c.distances.muchNearerThan(try.node))
-	if known := c.news.newest(); known != nil {
+	if known := c.news.newest(); known != nil && len(known.note) <= MaxKeyList { // a longer one goes by [Fence]
 		request.KeyList = known.note
 	}
 	line, err := json.Marshal(request)

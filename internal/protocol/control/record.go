@@ -1,11 +1,15 @@
 package control
 
-import "time"
+import (
+	"time"
+
+	"github.com/harborline/slipway/internal/protocol/credential"
+)
 
 // The admin's calls for the audit log and the keys in force.
 const (
 	SearchRecord Call[RecordQuery, RecordPage] = "/v1/record"
-	ReadGrants   Call[None, []Grant]           = "/v1/grants/list"
+	ReadGrants   Call[GrantQuery, []Grant]     = "/v1/grants/list"
 )
 
 // An Act is one entry of the audit log.
@@ -73,4 +77,22 @@ type RecordQuery struct {
 type RecordPage struct {
 	Acts []Act  `json:"acts"`
 	Next uint64 `json:"next,omitempty"`
+}
+
+// MaxGrantsPage bounds the reply to a [GrantQuery] that is Paged, in bytes. It may run over by one grant.
+const MaxGrantsPage = 4 << 20
+
+// A GrantQuery asks for the keys in force, by name. Release 0.8.0 ignores it, and gives all.
+type GrantQuery struct {
+	// Name and Role, where set, leave the others out.
+	Name string          `json:"name,omitempty"`
+	Role credential.Role `json:"role,omitempty"`
+	// Paged asks for only some, whose names follow After.
+	Paged bool   `json:"paged,omitempty"`
+	After string `json:"after,omitempty"`
+}
+
+// Matches reports whether a grant is asked for.
+func (q GrantQuery) Matches(g Grant) bool {
+	return (q.Name == "" || g.Name == q.Name) && (q.Role == "" || g.Role == q.Role) && g.Name > q.After
 }

@@ -62,7 +62,7 @@ func (c Call[In, Out]) Handle(mux *http.ServeMux, serve func(context.Context, Ca
 	handle(mux, string(c), func(r *http.Request, from Caller) (any, error) {
 		var in In
 		limit := int64(MaxMessage)
-		if from.Role == credential.Publisher {
+		if from.Role == credential.Publisher && string(c) != string(Fence) {
 			limit = maxPublisherMessage
 		}
 		if err := json.NewDecoder(io.LimitReader(r.Body, limit)).Decode(&in); err != nil {

@@ -54,6 +54,8 @@ type Compliance struct {
 	Contained []uint64 `json:"contained,omitempty"`
 	// Unconfirmed are those that only a key from before a recovery has signed. They erase nothing.
 	Unconfirmed []uint64 `json:"unconfirmed,omitempty"`
+	// Unsigned are those in force that have no warrant, as from before 0.8.0.
+	Unsigned []uint64 `json:"unsigned,omitempty"`
 	// Head is the newest version.
 	Head uint64 `json:"head,omitempty"`
 }

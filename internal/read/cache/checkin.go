@@ -70,7 +70,7 @@ func (c *Cache) checkIns(ctx context.Context, server *serve.Server) {
 		if err == nil {
 			wait = max(advice.Next, time.Second) * 4 / 5
 		}
-		if err == nil && advice.Unlisted != "" {
+		if err == nil && advice.Unlisted != "" && c.config.Advertise != "" {
 			err = errors.New(advice.Unlisted)
 		}
 		c.report(&f.problem, "The origin doesn't list this cache, so readers may not be sent here", err)

@@ -30,6 +30,8 @@ const shortestSecret, longestSecret = 16, 4096
 type Settings struct {
 	Repo  string `toml:"repo"`
 	State string `toml:"state"`
+	// Key, if set, has it check in, so that a takedown's report counts it.
+	Key string `toml:"key"`
 	host.Ports
 	// Paths, if any, are patterns in gitignore's syntax of the only files that it answers for.
 	Paths []string `toml:"path"`

@@ -150,7 +150,7 @@ func (r *Redirector) openCache() (dir string, err error) {
 		client.Transport.(*http.Transport).MaxIdleConns = idleConnections
 	}
 	r.cache, err = cache.Open(cache.Config{
-		Repo: r.Repository, Data: cmp.Or(r.Data, filepath.Join(dir, "cache")), StateDir: state, Size: cmp.Or(r.Size, DefaultSize),
+		Repo: r.Repository, Key: r.Key, Data: cmp.Or(r.Data, filepath.Join(dir, "cache")), StateDir: state, Size: cmp.Or(r.Size, DefaultSize),
 		KeepFree: r.KeepFree, MostlyLookups: true, Timeout: missTimeout, HTTPClient: client, Logger: r.Logger,
 		Settings: serve.Settings{TrustedProxies: r.TrustedProxies, AccessLog: r.AccessLog},
 	})

@@ -110,7 +110,7 @@ func (d *drill) vouchAfterPowerCut() error {
 		return err
 	}
 	for _, n := range dead {
-		d.administer("member", "remove", address(n))
+		d.administer("member", "remove", address(n), "--keep-online-key")
 	}
 	return d.expectPublishing("without the dead")
 }

@@ -174,7 +174,7 @@ func (l *lane) replaceMember() {
 		return
 	}
 	l.recorder.Fault(history.Fault{Span: history.Span{Start: l.recorder.Now(), End: history.Never}, Kind: history.Retire, Server: leaving.URL})
-	if !l.administer("member", "remove", address(leaving)) {
+	if !l.administer("member", "remove", address(leaving), "--keep-online-key") {
 		return
 	}
 	l.members = slices.DeleteFunc(l.members, func(n *node) bool { return n == leaving })

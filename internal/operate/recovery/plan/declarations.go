@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // mergeDeclarations keeps the rules for paths that any believed witness has, and the stages' open names.
@@ -44,15 +45,23 @@ func (d *decision) mergeDeclarations() {
 }
 
 // mergeWarrants keeps the warrants of the orders that the plan has weighed, so that one which it drops stays dropped.
+// One whose order it has renumbered or renewed keeps that as it was signed.
 func (d *decision) mergeWarrants() {
-	kept := map[object.ID]bool{}
+	kept, standing := map[object.ID]bool{}, map[object.ID]bool{}
+	for _, order := range d.plan.Takedowns {
+		standing[checkpoint.OrderSubject(order)] = !order.Lifted
+	}
 	for _, w := range append([]witness{{d.log.Account, true}}, d.witnesses()...) {
-		weighed := map[object.ID]bool{}
+		weighed, files := map[object.ID]trust.Order{}, map[object.ID]bool{}
 		for _, order := range w.orders() {
-			weighed[checkpoint.OrderSubject(order)] = true
+			weighed[checkpoint.OrderSubject(order)], files[order.File] = order, true
 		}
 		for _, warrant := range w.Warrants {
-			if (w.believed || weighed[warrant.Subject]) && !kept[warrant.Subject] {
+			order, isWeighed := weighed[warrant.Subject]
+			if isWeighed && !order.Lifted && !standing[warrant.Subject] {
+				warrant.Order = &order
+			}
+			if (w.believed || isWeighed || (warrant.Order != nil && files[warrant.Order.File])) && !kept[warrant.Subject] {
 				kept[warrant.Subject] = true
 				d.plan.Checkpoint.Warrants = append(d.plan.Checkpoint.Warrants, warrant)
 			}

@@ -18,21 +18,6 @@ func faultIf(wrong bool, what string) error {
 	return nil
 }
 
-func TestKnownARetiredKeyRevokesNothingAfterARecovery(t *testing.T) {
-	lost := newOrigin(true).publish()
-	builder := lost.grant(credential.Publisher)
-	after := onBackup(lost).recovered(t)
-	if after.Revoked(builder) {
-		t.Fatal("the recovery revoked the key")
-	}
-	thief := lost.clone()
-	thief.do(state.Command{Revoke: builder.Name})
-	for _, c := range after.LateCommands(thief.Checkpoint().Position(), must(thief.Contents())) {
-		after.do(c)
-	}
-	testbug.Known(t, "lost-disks-key-erases-a-file-after-recover", faultIf(after.Revoked(builder), "the lost disk's key has revoked a publisher"))
-}
-
 func TestKnownARecoveryOnABackupAsksAboutAThiefsVersion(t *testing.T) {
 	backup := newOrigin(true).publish()
 	thief := backup.clone().publish()

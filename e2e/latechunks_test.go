@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -28,14 +28,13 @@ func TestALateTakedownWithAWarrantWithholdsItsChunksToo(t *testing.T) {
 	d.awaitOutput("withheld", "%s", ask)
 }
 
-func TestKnownALateTakedownWithholdsItsChunksToo(t *testing.T) {
+func TestAnOrderFromBeforeWarrantsGetsOneWhenTheOrdersAreListed(t *testing.T) {
 	d := newDrill(t)
 	ask := d.publishLargeNews()
-	d.recoverWithoutTheLastActs(d.takeDownWithNoWarrant)
+	d.recoverWithoutTheLastActs(func(request control.Takedown) {
+		d.takeDownWithNoWarrant(request)
+		d.sh("slipway takedown")
+	})
 	d.startMirror(1)
-	d.awaitStatus("451", d.origins[0]+"/v/1000000001/news")
-	got := d.sh("%s", ask)
-	d.sh("slipway takedown news --reason confirmed")
 	d.awaitOutput("withheld", "%s", ask)
-	testbug.Known(t, "lost-disks-key-erases-a-file-after-recover", unless(got, "withheld"))
 }
