@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store/refs"
+	"github.com/harborline/slipway/internal/transfer"
 )
 
 const (
@@ -115,6 +116,11 @@ type archiver struct {
 	replica    *replica
 	gateway    *gateway
 	replicator *replication.Leader
+	// sound is the last volume that was found so, and what was damaged in the store then.
+	sound struct {
+		tree   object.ID
+		beside []object.ID
+	}
 }
 
 // archive moves the pending acts and the old ids to the record's tree, if that is due. The leader
@@ -122,17 +128,18 @@ type archiver struct {
 func (a *archiver) archive(ctx context.Context, tick time.Duration) error {
 	for {
 		current := a.replica.record()
-		if !view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) }) {
+		rotten := a.hasRotted(ctx, current.Tree)
+		if !rotten && !view(a.replica, func(s *state.State) bool { return archiveDue(s, current.Pending, tick) }) {
 			return nil
 		}
 		moreIDs := view(a.replica, (*state.State).CountUnindexedIDs) > maxSegmentIDs
-		if err := a.archiveSegment(ctx, current); err != nil || (len(current.Pending) <= maxSegmentActs && !moreIDs) {
+		if err := a.archiveSegment(ctx, current, rotten); err != nil || (len(current.Pending) <= maxSegmentActs && !moreIDs) {
 			return err
 		}
 	}
 }
 
-func (a *archiver) archiveSegment(ctx context.Context, current state.Record) error {
+func (a *archiver) archiveSegment(ctx context.Context, current state.Record, rotten bool) error {
 	// Those with one index can't be told apart, so they go together.
 	count := min(len(current.Pending), maxSegmentActs)
 	for count < len(current.Pending) && current.Pending[count].Index == current.Pending[count-1].Index {
@@ -148,9 +155,13 @@ func (a *archiver) archiveSegment(ctx context.Context, current state.Record) err
 	})
 	defer a.replica.leases.Drop(archiving)
 	defer a.replica.leases.Use(archiving)()
-	tree, err := a.append(ctx, current, count, ids)
-	if record.IsDamage(err) && a.isDamaged(current.Tree) {
-		a.replica.log.Warn("the audit log is damaged, and goes on in a new volume", "error", err)
+	var tree object.ID
+	var err error
+	if !rotten {
+		tree, err = a.append(ctx, current, count, ids)
+	}
+	if rotten || (record.IsDamage(err) && a.isDamaged(current.Tree)) {
+		a.replica.log.Warn("the audit log is damaged, and goes on in a new volume")
 		current.Tree, archive.NewVolume = object.ID{}, true
 		tree, err = a.append(ctx, current, count, ids)
 	}
@@ -178,6 +189,23 @@ func (a *archiver) append(ctx context.Context, current state.Record, count int, 
 		return tree, err
 	}
 	return tree, a.replica.store.Seal(ctx, tree)
+}
+
+// hasRotted reports whether the open volume has a damaged object that no other server gives. Readers wait for its repair until it is closed.
+func (a *archiver) hasRotted(ctx context.Context, tree object.ID) bool {
+	objects := a.replica.store
+	damaged, _ := objects.Damaged()
+	if len(damaged) == 0 || (tree == a.sound.tree && slices.Equal(damaged, a.sound.beside)) {
+		return false
+	}
+	if record.IsDamage(record.CheckHeld(ctx, objects, tree)) {
+		_ = transfer.RepairOnce(ctx, objects, repairSource{a.replica}, damaged, a.replica.log) // the check tells
+		if record.IsDamage(record.CheckHeld(ctx, objects, tree)) {
+			return true
+		}
+	}
+	a.sound.tree, a.sound.beside = tree, damaged
+	return false
 }
 
 // isDamaged tells the record's own damage from that of a version whose paths it has to compare.

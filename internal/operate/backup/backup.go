@@ -84,7 +84,7 @@ func Update(ctx context.Context, dir string, o Options) (version uint64, err err
 		return 0, err
 	}
 	next, err := newCopier(s, f.contents, o).run(ctx)
-	lacks := lacking(s, next.Origin)
+	lacks := lacking(s, next)
 	if err := errors.Join(err, s.Close()); err != nil {
 		return 0, fmt.Errorf("the backup was not updated: %w", err)
 	}

@@ -37,6 +37,7 @@ type copier struct {
 	held control.Inventory
 	// tried is the origin's state at the last try, and earlier what stands in for the parts that the store lacks.
 	tried, earlier state.Unmirrored
+	pruned         prunedVolumes // at the last try
 }
 
 func newCopier(s *store.Store, last contents, o Options) *copier {
@@ -136,9 +137,10 @@ func (c *copier) copy(ctx context.Context, origin inventory) (incomplete error) 
 	slices.Reverse(wanted)
 	newest := min(len(wanted), 1)
 
+	c.pruned = prunedVolumes{}
 	var steps []func() error
 	for _, ref := range origin.Refs { // first, since the origin keeps a replaced one only briefly
-		steps = append(steps, func() error { return c.copyRef(ctx, ref) })
+		steps = append(steps, func() error { return c.copyOrPrune(ctx, ref, origin.unmirrored.Record.Closed) })
 	}
 	steps = append(steps, func() error { return c.copyVersions(ctx, origin.chain, wanted[:newest]) })
 	for older := range slices.Chunk(wanted[newest:], versionsAtOnce) {
@@ -199,7 +201,7 @@ func (c *copier) expireAndRepair(ctx context.Context, origin inventory) error {
 	}
 	c.earlier = standIns(c.store, origin.unmirrored, []state.Unmirrored{c.tried, c.earlier})
 	c.tried = origin.unmirrored
-	needed := slices.Concat(origin.Refs, c.earlier.Refs())
+	needed := slices.Concat(c.pruned.inPlaceOf(origin.Refs), c.earlier.Refs())
 	for _, ref := range c.store.Refs() {
 		if ref.Kind == refs.Version || slices.Contains(needed, ref) {
 			continue
@@ -223,5 +225,5 @@ func (c *copier) finish(ctx context.Context, origin control.Inventory) (contents
 		return contents{}, err
 	}
 	newest, _ := c.store.Newest()
-	return contents{Origin: origin, Earlier: c.earlier, Version: newest.Version, Root: newest.Note, Time: time.Now().UTC()}, nil
+	return contents{Origin: origin, Earlier: c.earlier, Pruned: c.pruned, Version: newest.Version, Root: newest.Note, Time: time.Now().UTC()}, nil
 }

@@ -49,6 +49,8 @@ type contents struct {
 	Origin control.Inventory `json:"origin"`
 	// Earlier has the last copies of the stages and the record whose trees it so lacks.
 	Earlier state.Unmirrored `json:"earlier,omitzero"`
+	// Pruned stand for the closed volumes of the audit log that are damaged.
+	Pruned prunedVolumes `json:"pruned,omitempty"`
 	// Version is the newest in the store.
 	Version uint64    `json:"version"`
 	Time    time.Time `json:"time"`

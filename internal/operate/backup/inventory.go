@@ -134,13 +134,14 @@ func holds(s *store.Store, version uint64) bool {
 }
 
 // lacking returns the origin's refs that a store doesn't have whole.
-func lacking(s *store.Store, origin control.Inventory) (lacked []refs.Ref) {
+func lacking(s *store.Store, saved contents) (lacked []refs.Ref) {
+	origin := saved.Origin
 	for _, version := range slices.Backward(origin.Versions) {
 		if !holds(s, version) {
 			lacked = append(lacked, refs.Ref{Kind: refs.Version, Name: fmt.Sprint(version)})
 		}
 	}
-	for _, ref := range origin.Refs {
+	for _, ref := range saved.Pruned.inPlaceOf(origin.Refs) {
 		if !slices.Contains(s.Refs(ref.Kind), ref) || slices.Contains(s.IncompleteRefs(), ref) {
 			lacked = append(lacked, ref)
 		}

@@ -73,7 +73,7 @@ func (r *Reader) Verify(ctx context.Context, report func(store.Problem)) error {
 	if err := r.store.Verify(ctx, report); err != nil {
 		return err
 	}
-	if lacks := lacking(r.store, r.folder.contents.Origin); len(lacks) > 0 {
+	if lacks := lacking(r.store, r.folder.contents); len(lacks) > 0 {
 		return fail.As(fail.ErrCorrupt, "%v lacks %d of the origin's trees, such as %v", r, len(lacks), lacks[0])
 	}
 	return nil
@@ -96,6 +96,9 @@ func (r *Reader) Holdings(context.Context) (recovery.Holdings, error) {
 		}
 	}
 	err := json.Unmarshal(origin.Unmirrored, &held.Unmirrored)
+	if held.Unmirrored != nil {
+		r.folder.contents.Pruned.apply(&held.Unmirrored.Record)
+	}
 	return held, err
 }
 

@@ -31,6 +31,8 @@ func FindID(ctx context.Context, s *store.Store, record state.Record, key string
 			unread = ErrVolumeLost
 		case err != nil || found.Kind != manifest.Absent:
 			return found.Target, err
+		case volume.Pruned:
+			unread = ErrVolumeLost
 		}
 	}
 	return "", unread

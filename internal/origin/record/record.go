@@ -11,6 +11,7 @@ package record
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -139,6 +140,27 @@ func segment(ctx context.Context, s *store.Store, record state.Record, number ui
 		}
 		return copyFile(ctx, w, s, tree, segmentName(number))
 	}
+}
+
+// CheckHeld fails if the store lacks an object of a volume, or has listed one as damaged. It reads only the listings.
+func CheckHeld(ctx context.Context, s *store.Store, tree object.ID) error {
+	for item, err := range (manifest.Tree{Nodes: s.Nodes(), Root: tree}).Walk(ctx, "") {
+		if err != nil {
+			return err
+		}
+		if item.Kind != manifest.File {
+			continue
+		}
+		for chunk, err := range manifest.Chunks(ctx, s.Nodes(), item.Entry, 0) {
+			if err != nil {
+				return err
+			}
+			if held, err := s.Has(chunk.ID); !held {
+				return cmp.Or(err, fail.ErrNotFound)
+			}
+		}
+	}
+	return nil
 }
 
 // A cursor is the place in the record before which a page begins: the end of a

@@ -232,7 +232,7 @@ func (r *Record) Archive(a Archive) error {
 		return ErrStale
 	}
 	if a.NewVolume {
-		r.Closed = append(slices.Clip(r.Closed), Volume{r.Tree, r.Segments})
+		r.Closed = append(slices.Clip(r.Closed), Volume{Tree: r.Tree, Last: r.Segments})
 	}
 	r.Tree = a.Tree
 	r.Segments = a.Segment

@@ -12,6 +12,8 @@ type Volume struct {
 	Tree object.ID `json:"tree,omitzero"`
 	// Last is the number of its last segment.
 	Last uint64 `json:"last"`
+	// Pruned says that Tree is only what a backup could read of it. It needs [Version9].
+	Pruned bool `json:"pruned,omitempty"`
 }
 
 // A PathList lists the paths in which two trees differ. The record keeps it until their act is archived.
