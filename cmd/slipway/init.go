@@ -41,15 +41,15 @@ Give one, three or five origin nodes. Each uses its PORT and PORT+1.`,
 			if err := admin.Init(args[0], name, origins, time.Duration(retention)); err != nil {
 				return err
 			}
-			files := []string{admin.RepoFile, admin.AdminKeyFile, admin.RootKeyFile, control.FoundingTokenFile}
+			files := []string{admin.RepoFile, admin.AdminKeyFile, admin.RootKeyFile, admin.RootListsFile, control.FoundingTokenFile}
 			for i := range origins {
 				files = append(files, admin.NodeFile(i))
 			}
 			for i, file := range files {
 				files[i] = filepath.Join(args[0], file)
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Move %s offline. Start each node with: slipway origin --config origin-N.toml --data DIR\n"+
-				"Your first grant or publish with %s then founds the origin.\n", admin.RootKeyFile, admin.AdminKeyFile)
+			fmt.Fprintf(cmd.ErrOrStderr(), "Move %s and %s offline. Start each node with: slipway origin --config origin-N.toml --data DIR\n"+
+				"Your first grant or publish with %s then founds the origin.\n", admin.RootKeyFile, admin.RootListsFile, admin.AdminKeyFile)
 			return printResult(cmd, map[string][]string{"files": files}, strings.Join(files, "\n"))
 		},
 	}

@@ -182,6 +182,7 @@ func TestARevocationThatNeverLandedOnlySuspendsItsKeyAtARecovery(t *testing.T) {
 	pipe := testrepo.Must(os.OpenFile(c.AdminKey+".notes", os.O_WRONLY, 0))
 	node.Stop()
 	giveUp()
+	testrepo.Must(pipe.WriteString(`{"format": 1}`))
 	check(t, pipe.Close())
 	wantError(t, <-failed, nil)
 

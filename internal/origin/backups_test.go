@@ -55,7 +55,7 @@ func TestAHaltedOriginIsNotRotated(t *testing.T) {
 		c.Nodes[0].Start()
 		_, err := c.Admin.Rotate(t.Context(), c.RootKey)
 		wantRefusal(t, err, "shown a signed version 2")
-		if _, err := os.Stat(c.RootKey + ".lists"); err == nil {
+		if hasSignedAList(c) {
 			t.Error("a key list was signed")
 		}
 	})
@@ -103,4 +103,10 @@ func TestARecoveryKeepsAnOrderThatOnlyASurvivorWasShown(t *testing.T) {
 		recovery.KeepOrders = []string{plan.OtherOrders}
 		check(t, givesBad(other, testrepo.Must(recovery.Run(t.Context()))))
 	})
+}
+
+// hasSignedAList reports whether the root key's notes have any but the first.
+func hasSignedAList(c *cluster) bool {
+	noted := testrepo.Must(admin.RootKey{ListsFile: c.RootKey + ".lists"}.Remembered())
+	return len(noted.Lists) > 1 || noted.Unconfirmed != nil
 }

@@ -22,8 +22,19 @@ import (
 // leftBehindCall stops a node of an earlier epoch, and lists up to versionsListed of its versions.
 const leftBehindCall control.Call[leftBehindQuery, []missed.Version] = "/v1/left-behind"
 
+// leftStagesCall gives such a node's stages from the one named on, with up to revisionsListed of their revisions.
+const leftStagesCall control.Call[leftStagesQuery, []state.Stage] = "/v1/left-behind/stages"
+
+type leftStagesQuery struct {
+	Permit []byte `json:"permit"`
+	// Stage and After name the last revision that the caller has.
+	Stage string `json:"stage,omitempty"`
+	After uint64 `json:"after,omitempty"`
+}
+
 const (
-	versionsListed = 256
+	revisionsListed = 10_000
+	versionsListed  = 256
 	// uncalledAfter is twice the longest that a recovered origin waits between calls.
 	uncalledAfter = 2 * retryReturnAfter
 )
@@ -37,10 +48,28 @@ type leftBehindQuery struct {
 	Release *fence.Release `json:"release,omitempty"`
 }
 
+var errNotTheRecovered = fail.As(control.ErrDenied, "only the origin that has left this node behind may ask that")
+
+func (n *node) serveLeftStages(_ context.Context, from control.Caller, query leftStagesQuery) (page []state.Stage, _ error) {
+	if !n.fence.Permits(query.Permit, from.Key) {
+		return nil, errNotTheRecovered
+	}
+	room := revisionsListed
+	for _, stage := range n.replica.stages().Open {
+		stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r state.Revision) bool {
+			return stage.Name < query.Stage || (stage.Name == query.Stage && r.Number <= query.After)
+		})
+		if stage.Revisions = stage.Revisions[:min(len(stage.Revisions), room)]; len(stage.Revisions) > 0 {
+			page, room = append(page, stage), room-len(stage.Revisions)
+		}
+	}
+	return page, nil
+}
+
 func (n *node) serveLeftBehind(_ context.Context, from control.Caller, query leftBehindQuery) ([]missed.Version, error) {
 	n.fence.Observe(query.KeyList)
 	if !n.fence.Permits(query.Permit, from.Key) {
-		return nil, fail.As(control.ErrDenied, "only the origin that has left this node behind may ask that")
+		return nil, errNotTheRecovered
 	}
 	n.calledAt.Store(new(time.Now()))
 	if query.Release != nil {
@@ -97,8 +126,9 @@ func (n *node) rescue(ctx context.Context, dataDir string) error {
 	if latest == nil && (!found || slices.Contains(dropped.Tars(dataDir), lost.File(dataDir))) {
 		return nil
 	}
+	staged := len(n.replica.stages().Open) > 0
 	if !found {
-		n.fence.Release(fence.Release{})
+		n.fence.Release(fence.Release{Staged: staged})
 		return nil
 	}
 	contents, err := latest.Contents()
@@ -112,7 +142,7 @@ func (n *node) rescue(ctx context.Context, dataDir string) error {
 	n.log.Warn("the recovered origin doesn't call this node, so the changes that it lacks have been saved: publish them, and then delete them",
 		"version", head.Version, "changes", lost.File(dataDir), "list", lost.File(dataDir)+lost.ListSuffix(), "damaged_files", skipped)
 	if latest != nil {
-		n.fence.Release(fence.Release{Tar: lost.File(dataDir), LeftOut: skipped})
+		n.fence.Release(fence.Release{Tar: lost.File(dataDir), LeftOut: skipped, Staged: staged})
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptrace"
-	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,7 +105,7 @@ func TestARecoveryFailsIfAPublishSlipsInBeforeTheFence(t *testing.T) {
 		held, release := context.WithCancel(t.Context())
 		defer release()
 		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GetConn: func(string) {
-			if _, err := os.Stat(c.RootKey + ".lists"); err == nil { // written just before the fence
+			if hasSignedAList(c) { // noted just before the fence
 				reached()
 				<-held.Done()
 			}

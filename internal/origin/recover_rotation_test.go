@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/operate/admin"
+	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
@@ -121,5 +122,29 @@ func TestARotationThatAnAbandonedRecoveryAssumedIsInDoubtAgain(t *testing.T) {
 		others[0].Start()
 		wantFiles(t, others[0], done.Version, files{"f": "two"})
 		wantFiles(t, others[0], 2, files{"f": "two"})
+	})
+}
+
+func TestARecoveryAsksIfNothingCanTellItOfALaterRotation(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		node := c.Nodes[0]
+		c.Publish(files{"f": "one"})
+		c.Grant(credential.Mirror, "silent")
+		options := recoveryOf(c, node)
+		options.Without = []string{plan.SilentMirrors}
+		restore := backUp(t, node)
+		testrepo.Must(c.Admin.Rotate(t.Context(), c.RootKey))
+		restore()
+		replaceByCopy(t, node)
+		check(t, os.Rename(c.RootKey+".lists", c.RootKey+".in-the-safe"))
+		_, err := options.Run(t.Context())
+		wantRefusal(t, err, "root.key.lists is missing")
+		check(t, os.Rename(c.RootKey+".in-the-safe", c.RootKey+".lists"))
+		testrepo.Must(options.Run(t.Context()))
+		node.Start()
+		node.AwaitVersion(trust.EpochSize + 1)
+		if head := testrepo.Must(node.Reader().Head(t.Context(), false)); head.KeySeq != 3 {
+			t.Errorf("it has key list %d", head.KeySeq)
+		}
 	})
 }

@@ -530,3 +530,43 @@ func TestAnOldNodeThatNobodyCallsWritesATar(t *testing.T) {
 		}
 	})
 }
+
+func TestRevisionsThatOnlyOldNodesHadReturnAndStopTheRestOfTheirStage(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered := c.Nodes[0]
+		add := func(name string, added files) {
+			testrepo.Must(change{Request: request{Stage: name}, Files: added}.Send(t.Context(), c.Client(c.AdminKey)))
+		}
+		c.Publish(files{"f": "one"})
+		add("build", files{"first": "kept"})
+		stopAll(c, c.Publish(files{"f": "two"}))
+		testrepo.Must(recoveryOf(c, recovered).Run(t.Context()))
+		c.Nodes[1].Start()
+		c.Nodes[2].Start()
+		add("build", files{"second": "acknowledged"})
+		add("secret", files{"fix": "under embargo"})
+		time.Sleep(5 * time.Second)
+		c.Nodes[1].Stop()
+		c.Nodes[2].Stop()
+
+		meet(recovered)
+		client := clientOf(c, recovered)
+		testrepo.Must(control.ResumeStage.Do(t.Context(), client, wantStages(t, client, "build")[0].StageRevision))
+		meet(c.Nodes[1:]...)
+		stages := wantStages(t, client, "build", "build.recovered-1", "secret")
+		awaitProblem(t, recovered, `revisions, which are now in stage "build.recovered-1"`)
+		awaitProblem(t, c.Nodes[1], "once that has landed")
+		_, err := landStage(t, client, stages[0].StageRevision)
+		wantRefusal(t, err, "suspended")
+		wantRefusal(t, overwrite(t, client, files{"leak": "under embargo"}), "embargo")
+
+		var landed control.Outcome
+		for _, stage := range stages {
+			landed = testrepo.Must(resumeAndLand(t, client, stage))
+		}
+		wantFiles(t, recovered, landed.Version, files{"first": "kept", "second": "acknowledged", "fix": "under embargo"})
+		recovered.Stop()
+		meet(recovered)
+		wantStages(t, client)
+	})
+}

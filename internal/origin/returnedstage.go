@@ -231,6 +231,9 @@ func (g *stageGroup) commitReturn(ctx context.Context, back *state.Return, earli
 
 func describeReturn(back state.Return) string {
 	text := fmt.Sprintf("the recovery lacked versions up to %d, whose changes are now in stage %q", back.Version, back.Stage)
+	if back.Version == 0 {
+		text = fmt.Sprintf("the recovery lacked staged revisions, which are now in stage %q", back.Stage)
+	}
 	if back.LeftOut > 0 {
 		text += fmt.Sprintf(", but for %d damaged files or folders that another server may have", back.LeftOut)
 	}

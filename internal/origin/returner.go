@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -122,10 +123,38 @@ func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.
 		outcome := r.replica.knownHistory().OutcomeOf(newest[0])
 		release = fence.Release{Stage: outcome.Stage, LeftOut: outcome.LeftOut, Inexact: outcome.Inexact}
 	}
+	if !node.Heard && view(r.replica, (*state.State).AtVersion9) { // or else the recovery has weighed them
+		stage, err := r.takeStages(leader, node, pool)
+		if err != nil {
+			return err
+		}
+		release.Stage = cmp.Or(release.Stage, stage)
+	}
 	if _, err := node.call(leader.ctx, leftBehindQuery{Release: &release}); err != nil {
 		return err
 	}
 	return checkNoneLeftOut(release.LeftOut)
+}
+
+// takeStages brings an old node's revisions back. It returns a stage with some of them that has yet to land or be dropped, if any.
+func (r *returner) takeStages(leader *leaderState, node *oldNode, pool *fetch.Pool) (open string, _ error) {
+	if time.Since(node.stagesTaken) > retryReturnAfter { // which change only while it still applies its log
+		theirs, err := node.stages(leader.ctx)
+		if err == nil {
+			err = r.publishes.bringBackStages(leader, node.Address, theirs, pool)
+		}
+		if err != nil {
+			return "", err
+		}
+		node.stagesTaken = time.Now()
+	}
+	known := r.replica.knownHistory()
+	for _, back := range known.Returns {
+		if back.Version == 0 && back.IsOpen(known.Stages) {
+			open = back.Stage
+		}
+	}
+	return open, nil
 }
 
 // checkNoneLeftOut has a server asked again, since its damage may pass.
@@ -158,6 +187,8 @@ type oldNode struct {
 	returner  *returner
 	transport *http.Transport
 	control   *control.Client
+
+	stagesTaken time.Time
 }
 
 func (r *returner) dial(old state.LeftNode) *oldNode {
@@ -223,7 +254,8 @@ func (r *returner) forget() {
 func (r *returner) problems() []string {
 	problems := view(r.replica, func(s *state.State) (waiting []string) {
 		for _, back := range s.Returns {
-			if back.IsOpen(s.Stages()) {
+			// The revisions of a build may land much later, and others may join them.
+			if back.IsOpen(s.Stages()) && (back.Version != 0 || s.Stages().Find(back.Stage).Suspended) {
 				waiting = append(waiting, describeReturn(back))
 			}
 		}

@@ -72,6 +72,7 @@ func (n *node) routes() http.Handler {
 
 	control.Fence.Handle(mux, n.fence.Serve)
 	leftBehindCall.Handle(mux, n.serveLeftBehind)
+	leftStagesCall.Handle(mux, n.serveLeftStages)
 
 	port := http.NewServeMux()
 	callers := control.Doubting(mux, n.fence.Doubt)

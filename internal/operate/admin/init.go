@@ -19,6 +19,7 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/operate/recovery/plan"
 	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -26,9 +27,10 @@ import (
 
 // The files that [Init] writes, besides each node's [NodeFile].
 const (
-	RepoFile     = "repo.toml"
-	AdminKeyFile = "admin.key"
-	RootKeyFile  = "root.key"
+	RepoFile      = "repo.toml"
+	AdminKeyFile  = "admin.key"
+	RootKeyFile   = "root.key"
+	RootListsFile = RootKeyFile + listsSuffix
 )
 
 // DefaultRetention is how long a superseded version stays readable.
@@ -82,6 +84,7 @@ func Init(dir, name string, origins []string, retention time.Duration) error {
 		return err
 	}
 	err = errors.Join(credential.SaveSigner(filepath.Join(dir, RootKeyFile), rootSecret), authority.Save(filepath.Join(dir, AdminKeyFile)))
+	err = errors.Join(err, durable.WriteJSON(filepath.Join(dir, RootListsFile), listsFile{listsFormat, plan.Remembered{Lists: [][]byte{list}}}))
 	err = errors.Join(err, control.WriteFoundingToken(dir, authority.Identity))
 	for i, node := range nodes {
 		err = errors.Join(err, node.Save(filepath.Join(dir, NodeFile(i))))
@@ -90,7 +93,7 @@ func Init(dir, name string, origins []string, retention time.Duration) error {
 		err = repo.Save(filepath.Join(dir, RepoFile))
 	}
 	if err != nil { // a part is of no use, and would make the next try refuse
-		names := []string{RootKeyFile, AdminKeyFile, RepoFile, control.FoundingTokenFile}
+		names := []string{RootKeyFile, RootListsFile, AdminKeyFile, RepoFile, control.FoundingTokenFile}
 		for i := range nodes {
 			names = append(names, NodeFile(i))
 		}

@@ -2,14 +2,12 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
-	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -32,14 +30,14 @@ func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name str
 	origins := a.repo.OriginURLs()
 	client := wire.Guard{Origins: origins, Trusted: origins}.Client()
 	defer client.CloseIdleConnections()
+	grants, err := a.findGrants(ctx, control.GrantQuery{Role: credential.Mirror})
+	if err != nil || len(grants) == 0 {
+		return "", err != nil
+	}
 	newest := firstOf(ctx, origins, func(ctx context.Context, url string) (originNews, error) {
 		return a.readNews(ctx, wire.NewClient(url, client))
 	})
 	if newest.at.Seq == 0 {
-		return "", true
-	}
-	grants, err := a.findGrants(ctx, control.GrantQuery{Role: credential.Mirror})
-	if err != nil {
 		return "", true
 	}
 	revoked := func(m trust.Mirror) bool { // a follower's list may still have it
@@ -81,10 +79,10 @@ func (a *Admin) readNews(ctx context.Context, node *wire.Client) (originNews, er
 		return originNews{}, err
 	}
 	chain = chain.Under(keys)
-	note, err = node.Mirrors(ctx)
-	if errors.Is(err, fail.ErrNotFound) { // none has ever been listed
+	if head.MirrorsAt.IsZero() {
 		return originNews{chain: chain, at: head.Checkpoint}, nil
 	}
+	note, err = node.Mirrors(ctx)
 	if err != nil {
 		return originNews{}, err
 	}

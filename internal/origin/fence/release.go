@@ -30,6 +30,8 @@ type Release struct {
 	LeftOut int `json:"left_out,omitempty"`
 	// Inexact says that the stage may lack some of their deletions and reverts.
 	Inexact bool `json:"inexact,omitempty"`
+	// Staged says that it has stages, which only the recovered origin's call brings back.
+	Staged bool `json:"-"`
 	// Tar, if set, is where the node has saved their changes itself.
 	Tar string `json:"-"`
 }
@@ -51,6 +53,9 @@ func (f *Fence) advice() string {
 	advice := rejoin
 	if r.LeftOut > 0 {
 		advice = fmt.Sprintf("it could not give %d damaged files or folders, so start any other old node too, and only then %s", r.LeftOut, advice)
+	}
+	if r.Staged {
+		advice = "start it at another old node's address to give its stages back, or have them staged again, and only then " + advice
 	}
 	if r.Inexact {
 		advice = "repeat any deletions and reverts that are missing, and only then " + advice

@@ -38,7 +38,7 @@ func endsWith(r state.Return, v Version) bool { return r.Version == v.Number && 
 
 // returnsOf returns those of a version's epoch.
 func (k Known) returnsOf(v Version) []state.Return {
-	return slices.DeleteFunc(slices.Clone(k.Returns), func(r state.Return) bool { return trust.Epoch(r.Version) != trust.Epoch(v.Number) })
+	return slices.DeleteFunc(slices.Clone(k.Returns), func(r state.Return) bool { return r.Version == 0 || trust.Epoch(r.Version) != trust.Epoch(v.Number) })
 }
 
 // ReturnOf returns the latest one that ends with a version, whole or not.

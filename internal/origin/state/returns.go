@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -16,10 +17,10 @@ type LeftNode struct {
 	Heard bool `json:"heard,omitempty"`
 }
 
-// A Return says that versions which a recovery lacked have come back as a stage.
+// A Return says that versions or staged revisions which a recovery lacked have come back as a stage.
 type Return struct {
 	Stage string `json:"stage"`
-	// Version and Tree are those of the last.
+	// Version and Tree are those of the last. For revisions there is no version, and Tree is that of their stage.
 	Version uint64    `json:"version"`
 	Tree    object.ID `json:"tree,omitzero"`
 	// Committed is the last of them that is known to have been committed, and LeftOut counts the files and folders that were damaged.
@@ -36,7 +37,7 @@ func (r Return) IsOpen(stages Stages) bool { return len(stages.Find(r.Stage).Rev
 
 // IsReturned reports whether a stage is a return's.
 func (s *State) IsReturned(name string) bool {
-	return slices.ContainsFunc(s.Returns, func(r Return) bool { return r.Stage == name })
+	return slices.ContainsFunc(s.Returns, func(r Return) bool { return r.Stage == name && r.Version != 0 })
 }
 
 // noteReturnLanded follows a landing that the head has just made, before its revisions end.
@@ -57,15 +58,70 @@ func (s *State) noteLeftBehind(nodes []LeftNode) {
 	s.LeftBehind = append(kept, nodes...)
 }
 
-// noteReturn remembers a return. Its stage, if it has one, is suspended, and is no embargo, since its versions were public.
-func (s *State) noteReturn(g Staging) {
-	back := *g.Return
+func (s *State) rememberReturn(back Return) {
 	back.Inexact = back.Inexact && s.AtVersion9()
 	s.Returns = slices.Concat(s.Returns[max(0, len(s.Returns)+1-maxReturns):], []Return{back})
+}
+
+// noteReturn remembers one of versions. Its stage, if it has one, is suspended, and is no embargo, since they were public.
+func (s *State) noteReturn(g Staging) {
+	s.rememberReturn(*g.Return)
 	if !g.To.Tree.IsZero() {
 		stage := s.Staged.Find(g.Stage)
 		stage.Suspended, stage.Spreading = true, false
 		s.setStage(stage)
 		s.Staged.markOpen(stage.Name, true)
 	}
+}
+
+// Lacking returns an old node's stages with only the revisions that are neither staged here nor known to have ended.
+// It leaves out a stage that has none, or that has come back before.
+func (s *State) Lacking(theirs []Stage) (lacked []Stage, _ error) {
+	theirs = slices.DeleteFunc(slices.Clone(theirs), func(stage Stage) bool {
+		return slices.ContainsFunc(s.Returns, func(r Return) bool { return r.Version == 0 && r.Tree == stage.Tree })
+	})
+	if len(theirs) == 0 {
+		return nil, nil
+	}
+	contents, err := s.checkpoint.Contents()
+	landed := map[checkpoint.RevisionHash]bool{} // false for one that was dropped, or is still staged
+	for _, e := range contents.Endings {
+		landed[e.Revision] = !e.Dropped
+	}
+	for _, stage := range s.Staged.Open {
+		for _, r := range stage.Revisions {
+			landed[r.Hash()] = false
+		}
+	}
+	for _, stage := range theirs {
+		stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r Revision) bool {
+			hasLanded, known := landed[r.Hash()]
+			if known && !hasLanded {
+				stage.ValidFrom = stage.Last + 1
+			}
+			return known
+		})
+		if len(stage.Revisions) > 0 {
+			lacked = append(lacked, stage)
+		}
+	}
+	return lacked, err
+}
+
+// takeBackStage adds [Staging.Restored]. The stage of its old name is suspended too, since that lacks those revisions.
+func (s *State) takeBackStage(g Staging) error {
+	stage := *g.Restored
+	if err := s.Staged.CheckSpareRoom(g.Stage, len(stage.Revisions)); err != nil {
+		return err
+	}
+	if rest := s.Staged.Find(stage.Name); len(rest.Revisions) > 0 {
+		rest.Suspended, rest.Spreading = true, false
+		s.setStage(rest)
+	}
+	stage.Name, stage.Last, stage.StageTrees = g.Stage, g.Last+1, g.To
+	stage.Suspended, stage.Spreading = true, false
+	s.setStage(stage)
+	s.restoreStagedNames()
+	s.rememberReturn(*g.Return)
+	return nil
 }

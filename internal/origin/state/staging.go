@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type Staging struct {
 	Sizes     map[uint64]uint64 `json:"sizes,omitempty"`
 	// Return says that the additions, if any, are versions that a recovery lacked. It needs [Version8].
 	Return *Return `json:"return,omitempty"`
+	// Restored, with a Return and no additions, is a stage of an old node, with the revisions that the recovery lacked. It needs [Version9].
+	Restored *Stage `json:"restored,omitempty"`
 }
 
 // An Addition is the verdict on one of those publishes.
@@ -91,6 +94,9 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 		if decided || s.missedOldID(a.By, a.ID, a.Name, a.Shared, a.Segments) || (a.Refusal == nil && s.MayPublish(a.By) != nil) {
 			return Result{Err: ErrStale}
 		}
+	}
+	if g.Restored != nil && g.Return != nil && s.AtVersion9() {
+		return Result{Err: s.takeBackStage(g)}
 	}
 	if s.AtVersion9() && !s.Staged.hasRoomFor(g) {
 		return Result{Err: ErrStale}
@@ -185,6 +191,11 @@ func (s *State) stageActs(c Command, before Stages) (acts []control.Act) {
 		if c.Drop.OnlyRevoked {
 			act.Subject += ", for revoked keys"
 		}
+		acts = append(acts, act)
+	case c.Staging != nil && c.Staging.Restored != nil:
+		act.By, act.Action, act.Subject = recoverer, control.Staged, control.StageRevision{Name: c.Staging.Stage, Revision: s.Staged.Find(c.Staging.Stage).Last}.String()
+		act.Message = control.Path(fmt.Sprintf("%d revisions of stage %q that the recovery lacked", len(c.Staging.Restored.Revisions), c.Staging.Restored.Name))
+		act.PathsUnknown = true
 		acts = append(acts, act)
 	case c.Staging != nil:
 		at := control.StageRevision{Name: c.Staging.Stage, Revision: c.Staging.Last}

@@ -88,7 +88,7 @@ func IsRecovery(latest trust.KeyList, seq uint64) bool {
 // fork the chain, and to miss a recovery's would use its numbers again.
 func (d *decision) settleKeys() error {
 	used, err := d.usedLists()
-	if err != nil {
+	if err := cmp.Or(err, d.checkKeysKnown()); err != nil {
 		return err
 	}
 	if d.chain, err = d.Keys.Remembered.Extend(used, d.AbandonList); err != nil {
@@ -119,6 +119,19 @@ func (d *decision) settleKeys() error {
 	d.signed = allowedBy(d.chain, d.Roots)
 	d.sighted = d.sightedUnder(d.chain)
 	return nil
+}
+
+// checkKeysKnown asks if only old copies say which key list is the last. No reader that has a later one could follow the recovery.
+func (d *decision) checkKeysKnown() error {
+	noted := d.Keys.Remembered
+	if len(noted.Lists) > 0 || noted.File == "" || d.Log.Complete || slices.ContainsFunc(d.Servers, func(s Server) bool { return s.Answered }) {
+		return nil
+	}
+	if d.Log.Committed.Founded && !slices.ContainsFunc(d.Servers, func(s Server) bool { return !s.Origin }) { // a survivor's log, and no mirror to strand
+		return nil
+	}
+	return d.ask(missing(LaterKeys, "no server answered and %s is missing, so a later rotation or recovery would be missed, and no mirror or client that knows of one "+
+		"could follow: bring that file, or name a mirror with --mirror; it is safe to go on if the key hasn't been replaced since the backup", noted.File))
 }
 
 // isOnlySent reports whether a list is that of a rotation which got no answer, and which the log lacks.

@@ -45,6 +45,8 @@ const (
 	StageHistory = "stage-history"
 	// ExcessStages are those beyond an origin's limits, when several histories have stages.
 	ExcessStages = "excess-stages"
+	// LaterKeys are those of rotations and recoveries that nothing in reach can tell of.
+	LaterKeys = "later-keys"
 	// DoubtedCheckpoints are those that a stolen key may have signed, with their revocations and tags.
 	DoubtedCheckpoints = "doubted-checkpoints"
 )

@@ -1,0 +1,17 @@
+# Revisions that old nodes acknowledged never come back
+
+State: partly fixed (not before an old node is heard)
+
+**Found by** a model that listed the known bugs from the journal.
+
+**How it showed.** An addition to a stage that left-behind nodes had acknowledged was lost with no word, and the recovered stage could land without it. Its embargo was lost too.
+
+**Cause.** Old nodes gave back only versions.
+
+**Fix.** The recovered origin also asks for their stages. Revisions that it neither has nor knows to have ended come back with their tree, as a suspended stage under embargo. The stage of the old name is suspended again.
+
+**Test.** `TestRevisionsThatOnlyOldNodesHadReturnAndStopTheRestOfTheirStage`
+
+**Cost.** A call to each running old node every 15 s.
+
+**What remains.** The stage can land before any old node is heard. A revision comes back only from a node that knows it to be committed, and that the origin calls: a tar has none. So additions still wait for a silent node.
