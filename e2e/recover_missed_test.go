@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestAMirrorThatARecoveryNeverKnewOfSavesWhatWasMissed(t *testing.T) {
@@ -113,9 +111,12 @@ func TestWhatAMirrorSavedCanBePublishedThoughPathsChangedKind(t *testing.T) {
 	d.sh("slipway get -o got; diff -r --no-dereference -x '.slipway*' got tree")
 }
 
-func TestKnownATarCanPutAnEmptyFolderInPlaceOfASymlinkToOne(t *testing.T) {
+func TestATarCanPutAnEmptyFolderInPlaceOfASymlinkToOne(t *testing.T) {
 	d := newDisaster(t)
 	d.sh("mkdir -p tree/kept other/link; ln -s kept tree/link; slipway publish tree; tar -cf empty.tar -C other link")
-	_, fault := d.try("slipway publish --tar empty.tar --base 2 || slipway publish --tar empty.tar --base 2 --delete link")
-	testbug.Known(t, "saved-tar-with-an-empty-folder-is-refused", fault)
+	d.wantExit(2, "symlink", "slipway publish --tar empty.tar --base 2")
+	d.sh("slipway publish --tar empty.tar --base 2 --delete link; slipway get . -o got; test -d got/link; test ! -L got/link")
+
+	d.sh("mkdir -p full/link; echo 1 >full/link/f; tar -cC full link | slipway publish --tar - --base 3")
+	d.wantExit(2, "delete what it holds", "slipway publish --tar empty.tar --base 4 --delete link")
 }

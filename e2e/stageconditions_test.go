@@ -79,7 +79,7 @@ func TestAnIncrementalTarsListingsHoldUntilItLands(t *testing.T) {
 	s.sh(`echo x | tee A/a A/b A/c; sleep 1.1; tar -g snapshot -C A -cf 0.tar .; slipway publish --tar 0.tar --prefix r
 		echo next >A/conf; tar -g snapshot -C A -cf 1.tar .`)
 	const next = "slipway publish --tar 1.tar --prefix r --base 2"
-	s.wantExit(3, `"r/a"`, "slipway publish --delete r/a --base 2 --stage deletes; "+next+" --stage deletes")
+	s.wantExit(3, `"a"`, "slipway publish --delete r/a --base 2 --stage deletes; "+next+" --stage deletes")
 	s.sh(next + " --stage s; slipway publish --copy o=r/c --base 2; slipway publish --from-stage s --dry-run")
 	s.wantExit(3, `"b"`, next+" --allow-staged . --check 'slipway publish --delete r/b --base 2 --state other'")
 	s.wantExit(3, `"r/b"`, "slipway publish --from-stage s")

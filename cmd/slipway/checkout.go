@@ -43,7 +43,10 @@ In a DIR with no record, so is any path that the version lacks.`,
 		if o.Repo, o.StateDir, err = repoAndState(); err != nil {
 			return err
 		}
-		return checkout(cmd, flags, o, discard)
+		return flags.withReader(func(r *session.Reader) error {
+			o.Reader = r
+			return checkout(cmd, flags, o, discard)
+		})
 	}
 	return cmd
 }

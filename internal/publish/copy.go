@@ -2,9 +2,7 @@ package publish
 
 import (
 	"context"
-	"errors"
 
-	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/publish/workcopy"
@@ -86,26 +84,5 @@ func (box *copyOutbox) repeated(ctx context.Context, edits *workcopy.Edits, vers
 		return box.remove(edits, false)
 	}
 	box.saved = false
-	if err := box.recordRepeated(ctx, edits, version); err != nil {
-		return errors.Join(err, box.RecordUnknown(edits))
-	}
-	return nil
-}
-
-func (box *copyOutbox) recordRepeated(ctx context.Context, edits *workcopy.Edits, version uint64) error {
-	p := box.publisher
-	head, err := p.Reader.PinOrigin(ctx)
-	if err != nil {
-		return err
-	}
-	defer head.Close()
-	named, err := p.Reader.At(ctx, version)
-	if errors.Is(err, fail.ErrExpired) {
-		return box.Repeated(ctx, edits, head, head, true)
-	}
-	if err != nil {
-		return err
-	}
-	defer named.Close()
-	return box.Repeated(ctx, edits, named, head, false)
+	return box.Repeated(ctx, edits, version)
 }

@@ -3,8 +3,8 @@ package publish
 import (
 	"slices"
 
-	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
@@ -27,36 +27,53 @@ func (p *Publisher) changes(edits *workcopy.Edits) changes {
 	return withDeletions(edits.Changes(string(p.Request.Scope)), slices.Compact(deletions))
 }
 
+// noteEmptied lists the deleted paths at which the source has an empty directory.
+func (p *Publisher) noteEmptied(d *draft) error {
+	intent := d.request.Intent
+	if len(intent.Delete) == 0 {
+		return nil
+	}
+	for c, err := range p.changes(d.edits) {
+		if err != nil {
+			return err
+		}
+		if c.New.Kind != manifest.Dir {
+			continue
+		}
+		if _, deleted := slices.BinarySearch(intent.Delete, control.Path(c.Path)); deleted {
+			intent.Emptied = append(intent.Emptied, control.Path(c.Path))
+		}
+	}
+	return nil
+}
+
 // withDeletions merges sorted deletions in. A deletion comes first in effect,
 // so a deleted directory that the source has too holds only what the source does.
 func withDeletions(source changes, deletions []string) changes {
 	return func(yield func(manifest.Change, error) bool) {
 		rest := deletions
-		replaced := "" // a directory whose deletion stands for it, if the next change is beneath it
-		refuse := func() {
-			yield(manifest.Change{}, fail.As(fail.ErrUsage, "%q is both deleted and given as an empty directory; delete what it holds instead", replaced))
-		}
+		var held *manifest.Change // a deleted directory, whose deletion stands for it if the next change is beneath it
 		for c, err := range source {
-			if err == nil && !manifest.Within(c.Path, replaced) {
-				refuse()
+			if held != nil && manifest.Within(c.Path, held.Path) {
+				held.New = manifest.Entry{}
+			}
+			if held != nil && !yield(*held, nil) {
 				return
 			}
-			replaced = ""
+			held = nil
 			for ; err == nil && len(rest) > 0 && manifest.ComparePaths(rest[0], c.Path) <= 0; rest = rest[1:] {
 				if rest[0] != c.Path && !yield(manifest.Change{Path: rest[0]}, nil) {
 					return
 				}
 				if rest[0] == c.Path && c.New.Kind == manifest.Dir {
-					c.New = manifest.Entry{}
-					replaced = c.Path
+					held = new(c)
 				}
 			}
-			if !yield(c, err) || err != nil {
+			if held == nil && (!yield(c, err) || err != nil) {
 				return
 			}
 		}
-		if replaced != "" {
-			refuse()
+		if held != nil && !yield(*held, nil) {
 			return
 		}
 		for _, path := range rest {

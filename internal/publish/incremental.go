@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +13,8 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/base/pathlist"
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
@@ -28,8 +31,12 @@ func hasListing(h *tar.Header) bool {
 }
 
 // refuseUnmetListings names the paths at which publishing an incremental tar's members would
-// give something other than restoring it does. It has the origin refuse any name that comes or goes from now on, or in a stage.
+// give something other than restoring it does. It has the origin refuse any name that comes or goes from now on.
 func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, d *draft, head manifest.Tree) error {
+	beneath, err := p.withOwnStage(ctx, head)
+	if err != nil {
+		return err
+	}
 	var top *string // the folder that has all the listings
 	listed := workcopy.NewEdits(p.StateDir)
 	defer listed.Close()
@@ -37,7 +44,7 @@ func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, d *draf
 	defer earlier.Close()
 	held := workcopy.NewEdits(p.StateDir)
 	defer held.Close()
-	err := walkTar(ctx, a.reader(), func(header *tar.Header, _ uint64, content io.Reader) error {
+	err = walkTar(ctx, a.reader(), func(header *tar.Header, _ uint64, content io.Reader) error {
 		m, err := describe(header)
 		if err != nil || !hasListing(header) {
 			return skipContent(content, m.Size)
@@ -52,13 +59,16 @@ func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, d *draf
 		for !manifest.Within(m.path, *top) {
 			*top = manifest.Parent(*top)
 		}
-		return addHeld(ctx, held, head, m.path)
+		return addHeld(ctx, held, beneath, m.path)
 	})
 	if err != nil {
 		return err
 	}
 	if top != nil && !d.request.Sync {
 		d.request.Expect, d.request.Intent.Listed = &head.Root, new(d.inScope(*top))
+		if d.request.Intent.ListedOnStage, err = namesDigest(ctx, head, beneath, *top); err != nil {
+			return err
+		}
 	}
 
 	filter := a.filter()
@@ -73,6 +83,56 @@ func (p *Publisher) refuseUnmetListings(ctx context.Context, a *archive, d *draf
 	}
 	return workcopy.Refuse(earlier.Without(held), matters,
 		"nothing was published, because this incremental tar leaves these paths to an earlier one, and the result would lack them; publish a plain tar")
+}
+
+// withOwnStage returns the head's folder for the prefix, with what the request's stage has changed there.
+func (p *Publisher) withOwnStage(ctx context.Context, head manifest.Tree) (manifest.Tree, error) {
+	if p.Request.Stage == "" || p.Request.Sync {
+		return head, nil
+	}
+	staged := workcopy.NewEdits(p.StateDir)
+	defer func() { staged.Close() }()
+	err := p.Origin.ReadStage(ctx, control.StageRevision{Name: p.Request.Stage}, func(_ control.Stage, all changes) error {
+		staged.Close()
+		staged = workcopy.NewEdits(p.StateDir)
+		return addBeneath(staged, string(p.Request.Scope), all)
+	})
+	if errors.Is(err, fail.ErrNotFound) || errors.Is(err, control.ErrDenied) { // the origin then refuses any name that it has added
+		return head, nil
+	}
+	if err != nil {
+		return head, err
+	}
+	made := madeNodes{head.Nodes, map[object.ID]object.Object{}}
+	result, err := head.Apply(ctx, staged.Changes(""), manifest.ApplyOptions{Stamp: 1, Overwrite: true, KeepFilled: true, Put: made.put})
+	return manifest.Tree{Nodes: made, Root: result.Root.Tree}, err
+}
+
+// madeNodes has some nodes in memory, in front of a version's.
+type madeNodes struct {
+	rest manifest.Loader
+	made map[object.ID]object.Object
+}
+
+func (m madeNodes) put(node object.Object) error {
+	m.made[node.ID] = node
+	return nil
+}
+
+func (m madeNodes) Load(ctx context.Context, id object.ID) (*manifest.Node, error) {
+	if node, made := m.made[id]; made {
+		return manifest.Decode(node.Plain)
+	}
+	return m.rest.Load(ctx, id)
+}
+
+func namesDigest(ctx context.Context, head, staged manifest.Tree, folder string) (object.ID, error) {
+	from, fromErr := head.Folder(ctx, folder)
+	to, toErr := staged.Folder(ctx, folder)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		return object.ID{}, err
+	}
+	return control.NamesDigest(manifest.Diff(ctx, staged.Nodes, from, to))
 }
 
 // addListing adds a directory's names to listed, and those that are left to an earlier tar to earlier too.

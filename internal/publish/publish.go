@@ -379,13 +379,15 @@ func (p *Publisher) fill(ctx context.Context, from source, d *draft, begin func(
 		intent.AllowStaged = append(intent.AllowStaged, d.inScope(allowed))
 	}
 	intent.OverwriteStaged = p.overwritesStaged
-	return d.noteExclusions(p.obeyed)
+	return cmp.Or(p.noteEmptied(d), d.noteExclusions(p.obeyed))
 }
 
 // send asks the origin to apply the changes, whose objects have been uploaded.
 func (p *Publisher) send(ctx context.Context, ticket control.Ticket, d *draft) (*control.Outcome, error) {
 	p.Progress.committing.Store(true)
-	p.reserveRoom()
+	if !p.Request.DryRun {
+		p.Reader.Reserve()
+	}
 	request := d.request
 	request.ID = ticket.ID
 	request.TakesRebuilt = true
@@ -434,7 +436,7 @@ func (p *Publisher) report(ctx context.Context, outcome control.Outcome, ticket 
 		note = ticket.Root
 	}
 	if note != nil {
-		if err := p.raiseFloor(ctx, note); err != nil {
+		if _, err := p.Reader.RaiseFloor(ctx, note); err != nil {
 			return fail.As(fail.ErrUnknownOutcome, "the origin says that it saved version %d, but that cannot be confirmed: %v", outcome.Version, err)
 		}
 	}

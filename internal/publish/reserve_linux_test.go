@@ -9,10 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/read/session"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testhost"
 )
@@ -58,17 +56,19 @@ func TestAStateFolderThatFillsAfterTheSaveFailsNoPublish(t *testing.T) {
 	}
 }
 
-func TestKnownAPublishSucceedsThoughAnotherWriterTakesItsReserve(t *testing.T) {
+// Room that is freed on the way could go to any other program that is waiting for some.
+func TestAFullStateFoldersReserveIsNeverGivenUp(t *testing.T) {
 	t.Parallel()
 	u := userWithSmallState(t)
 	_, err := u.tar(makeTar(t, "f=1"), func(p *Publisher) {
 		p.Origin = followed{p.Origin, func() {
-			check(t, os.Remove(filepath.Join(u.state, reserveName)))
+			reserve, err := os.Open(filepath.Join(u.state, "reserve")) // so deleting it gains nothing
+			check(t, err)
+			t.Cleanup(func() { _ = reserve.Close() })
 			u.fillState()
 		}}
 	})
-	if err != nil && !errors.Is(err, fail.ErrUnknownOutcome) {
-		t.Fatal(err)
+	if floor, floorErr := u.reader.Floor(); err != nil || floorErr != nil || floor.Version != 1 {
+		t.Errorf("got %v; the floor is %d, %v", err, floor.Version, floorErr)
 	}
-	testbug.Known(t, "109-full-state-folder-exits-8", err)
 }

@@ -203,26 +203,55 @@ func TestAJobThatIsRunAgainOnAnotherCopyDoesNotHoldThatUp(t *testing.T) {
 	}
 }
 
+// blinded gives a publisher a reader that reaches no server.
+func (u *user) blinded() option {
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	u.t.Cleanup(down.Close)
+	unreadable := u.repo
+	unreadable.PublicURLs = []string{down.URL}
+	blind, err := session.Open(session.Options{Repo: unreadable, StateDir: u.t.TempDir(), Timeout: time.Second})
+	check(u.t, err)
+	u.t.Cleanup(func() { _ = blind.Close() })
+	return func(p *Publisher) { p.Reader = blind }
+}
+
 func TestARepeatedJobThatCouldReadNoVersionUndoesNoRevert(t *testing.T) {
 	t.Parallel()
-	first, second := twoCopies(t)
-	first.write("bad", "x")
-	second.write("bad", "x")
-	landed, err := first.publish(nil, named("job"))
-	check(t, err)
-	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
-	defer down.Close()
-	unreadable := second.repo
-	unreadable.PublicURLs = []string{down.URL}
-	blind, err := session.Open(session.Options{Repo: unreadable, StateDir: t.TempDir(), Timeout: time.Second})
-	check(t, err)
-	defer blind.Close()
-	second.mustPublish(named("job"), func(p *Publisher) { p.Reader = blind })
+	for _, stillBlind := range []bool{false, true} {
+		first, second := twoCopies(t)
+		first.write("bad", "x")
+		second.write("bad", "x")
+		landed, err := first.publish(nil, named("job"))
+		check(t, err)
+		second.mustPublish(named("job"), second.blinded())
 
-	_, err = first.revert(landed.Version)
-	check(t, err)
-	second.write("next", "")
-	second.wantRefusedPublish()
+		_, err = first.revert(landed.Version)
+		check(t, err)
+		second.write("next", "")
+		if !stillBlind {
+			second.mustPublish()
+		} else if _, err := second.publish(nil, second.blinded()); err == nil {
+			t.Error("a copy that still can't tell what landed has published")
+		}
+		if _, back := first.head()["bad"]; back {
+			t.Errorf("still blind %v: the reverted file is back", stillBlind)
+		}
+	}
+}
+
+func TestAJobCanFollowARepeatedOneThatCouldReadNoVersion(t *testing.T) {
+	t.Parallel()
+	first, second := twoCopies(t)
+	first.write("list", "one")
+	second.write("list", "one")
+	first.mustPublish(named("job"))
+	second.mustPublish(named("job"), second.blinded())
+
+	second.write("list", "one two")
+	second.mustPublish()
+	if got := first.head()["list"]; got != file("one two") {
+		t.Errorf("the head has %q", got)
+	}
 }
 
 func TestASyncsIDOutlivesItsBase(t *testing.T) {

@@ -110,7 +110,7 @@ func (u *user) revert(version uint64, options ...option) (control.Outcome, error
 
 func (u *user) checkout(v *flakyVersion, discard ...string) error {
 	ctx := u.t.Context()
-	wc, err := workcopy.Open(ctx, workcopy.Options{Repo: u.repo, StateDir: u.state, Tree: u.dir, Prefix: u.prefix})
+	wc, err := workcopy.Open(ctx, workcopy.Options{Repo: u.repo, StateDir: u.state, Tree: u.dir, Prefix: u.prefix, Reader: u.reader})
 	check(u.t, err)
 	defer wc.Close()
 	check(u.t, wc.Resume(ctx, func(context.Context, string, string) (control.Outcome, bool, error) {

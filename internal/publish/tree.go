@@ -168,7 +168,7 @@ func (p *Publisher) readTree(ctx context.Context, tree *treeSource, copies *work
 }
 
 func (p *Publisher) copyAt(tree string) workcopy.Options {
-	return workcopy.Options{Repo: p.Repo, StateDir: p.StateDir, Tree: tree, Prefix: p.Prefix, Patience: p.Patience}
+	return workcopy.Options{Repo: p.Repo, StateDir: p.StateDir, Tree: tree, Prefix: p.Prefix, Patience: p.Patience, Reader: p.Reader}
 }
 
 // collect sorts a list of paths, if there is one.

@@ -1,6 +1,6 @@
 # 109. A state folder that fills after the save gives exit 8
 
-State: partly fixed (if another writer takes the reserve's room first)
+State: fixed, but for copy-on-write file systems
 
 **Found by** a model's test of 0.4.0, with no case.
 
@@ -8,13 +8,13 @@ State: partly fixed (if another writer takes the reserve's room first)
 
 **Cause** A version is reported only once the floor has reached it, and that takes a new file.
 
-**Fix** The state folder keeps a reserve of 64 KiB, which is given up for that file. If another writer takes the room first the exit is still 8, since reporting a
-version above the floor would let this client read an older one. Writing the root into the reserve in place would close that window, but not on a copy-on-write file
-system, nor against a second publish that uses the reserve first, so it wasn't built. A folder that is too full for a reserve to begin with has none; refusing there would stop an urgent revert that can still land. Exit 8 asks for the command to be run again, which then reports the version.
+**First fix** The state folder kept a reserve of 64 KiB, which was deleted to make room for that file. Another writer could take the room first.
 
-**Test** `TestAStateFolderThatFillsAfterTheSaveFailsNoPublish`. Seen to fail without the fix.
-`TestKnownAPublishSucceedsThoughAnotherWriterTakesItsReserve` shows what remains.
+**Fix** The root is written into the reserve in place, which is then renamed, so nothing is freed until the floor is safe. A copy-on-write file system may refuse that write, and the reserve is then deleted as before.
+One reserve serves one publish, and a folder that is too full for it to begin with has none; refusing there would stop an urgent revert that can still land. Those still exit 8, which asks for the command to be run again, and that reports the version.
 
-**Cost** 64 KiB.
+**Test** `TestAStateFolderThatFillsAfterTheSaveFailsNoPublish` and `TestAFullStateFoldersReserveIsNeverGivenUp`. The second holds the reserve open, so that deleting it frees nothing. It replaces an expected failure that deleted the reserve itself, which no other writer does.
+
+**Cost** 64 KiB, and two syncs when it is made.
 
 **For the changelog** A state folder that fills while a version is saved no longer makes the outcome unknown.

@@ -1,6 +1,6 @@
 # A job conflicts after a rerun that could read no version
 
-State: open
+State: fixed
 
 **Found by** a model that tested [a fix](rerun-with-the-origin-unread-undoes-a-revert.md).
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The rerun reads the head first, though it seldom needs it, and so records all of its edits as unknown.
 
-**Fix.** None was tried. `checkout --discard` ends the refusal.
+**Fix.** The rerun reads the head only if it needs it. If it can't read its version either, the saved request stays, with that version's number, and the copy's next command finishes the comparison. That number is saved first, so a kill during the read no longer leaves the edits to be published again. Only if the next command can read nothing either are they recorded as unknown.
 
-**Test.** `TestKnownAJobCanFollowARepeatedOneThatCouldReadNoVersion`.
+**Test.** `TestAJobCanFollowARepeatedOneThatCouldReadNoVersion`. `TestARepeatedJobThatCouldReadNoVersionUndoesNoRevert` asked for a refusal, and now checks that the reverted file stays away.
+
+**Cost.** One more sync in a repeated job.

@@ -1,6 +1,6 @@
 # A second staged incremental tar is refused
 
-State: open
+State: fixed
 
 **Found by** a model that read the code. Another reproduced it.
 
@@ -8,8 +8,10 @@ State: open
 
 **Cause.** The publisher compares a tar's listings with the head, and the origin refuses any name that a stage has added to it.
 
-**Fix.** None was built. The publisher would have to compare with the stage, and tell the origin which revision it saw, which changes the protocol. The refusal loses nothing and names the way on, a plain tar.
+**Fix.** The publisher lays the stage's changes over the head, and compares the listings with that. It sends a digest of the names that the stage made come or go in the tar's folder. The origin works out the same from its preview, and has the publisher try again if the two differ.
 
-**Test.** `TestKnownASecondIncrementalTarCanBeStaged`.
+Sending the revision's number was simpler, but every other builder's addition to the stage, in any folder, would then have cost a try.
 
-**Cost.** None.
+**Test.** `TestASecondIncrementalTarCanBeStaged`.
+
+**Cost.** A new field of the intent, `listed_on_stage`, sent only where the request was refused before. A staged incremental tar reads the stage's list of changes, and keeps about 100 bytes for each beneath its prefix.

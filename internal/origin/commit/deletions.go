@@ -11,12 +11,15 @@ import (
 // A path that is simply not there gets only a note, since a job that is run again names what it has deleted.
 func deletionsTakeEffect(t *transaction) rule {
 	missed := t.refuseMissedDeletions(&t.withStaged)
+	emptied := newPathSet(t.intent.Emptied)
 	return rule{first: t.refuseMisspelt, asked: func(ctx context.Context, c manifest.Change) error {
 		switch {
 		case c.DeletesUnseen() && !t.deletes.covers(manifest.Parent(c.Path)):
 			return t.checkPresent(ctx, c.Path)
 		case isLeaf(c.New) && t.deletes[c.Path]:
 			return t.refusePutBack(ctx, c)
+		case emptied[c.Path]:
+			return t.refuseFull(ctx, c.Path)
 		}
 		return missed(ctx, c)
 	}}
@@ -88,6 +91,16 @@ func (t *transaction) refusePutBack(ctx context.Context, c manifest.Change) erro
 		return refuse(fail.ErrUsage, "nothing was published: %q is to be deleted, but the source still has it; remove it there, or leave out its --delete", c.Path)
 	}
 	return nil
+}
+
+// refuseFull is for a deleted path that gets an empty folder, since that change leaves what a folder holds.
+func (t *transaction) refuseFull(ctx context.Context, path string) error {
+	t.reads.add(path, true)
+	held, err := t.withStaged.Find(ctx, path)
+	if err == nil && held.Kind == manifest.Dir && !held.Tree.IsZero() {
+		return refuse(fail.ErrUsage, "%q is both deleted and given as an empty directory; delete what it holds instead", path)
+	}
+	return err
 }
 
 // refuseMisspelt refuses a listed deletion that names nothing, and is plainly a mistake for a path that the head has.

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -21,6 +22,9 @@ func scopeAsExpected(t *transaction) rule {
 	onMove := func(ctx context.Context, m move) error { return m.overlaps(ctx, t.inScope(t.isUnexpected)) }
 	return rule{moved: onMove, first: func(ctx context.Context) error {
 		scope := string(t.Scope)
+		if t.Stage != "" && t.intent.Listed != nil && !t.intent.ListedOnStage.IsZero() {
+			return t.checkListedOnStage(ctx, string(*t.intent.Listed))
+		}
 		folder, folderErr := t.before.Folder(ctx, scope)
 		staged, stagedErr := t.withStaged.Folder(ctx, scope)
 		if err := errors.Join(folderErr, stagedErr); err != nil {
@@ -43,6 +47,29 @@ func scopeAsExpected(t *transaction) rule {
 		}
 		return err
 	}}
+}
+
+// checkListedOnStage is for a publisher that has looked at the stage too. Both that and the head must have the names that it saw.
+func (t *transaction) checkListedOnStage(ctx context.Context, listed string) error {
+	head := manifest.Tree{Nodes: t.nodes, Root: t.Published}
+	scope, scopeErr := head.Folder(ctx, string(t.Scope))
+	published, publishedErr := head.Folder(ctx, listed)
+	staged, stagedErr := t.before.Folder(ctx, listed)
+	if err := errors.Join(scopeErr, publishedErr, stagedErr); err != nil {
+		return err
+	}
+	path, err := t.firstUnexpected(ctx, t.diffIn(ctx, string(t.Scope), *t.Expect, scope), false)
+	if path != "" || errors.Is(err, errDamaged) { // the expected folder may have expired
+		return refuse(control.ErrHeadMoved, "another publish has changed %q meanwhile", cmp.Or(path, "/"+listed))
+	}
+	if err != nil {
+		return err
+	}
+	names, err := control.NamesDigest(manifest.Diff(ctx, t.nodes, published, staged))
+	if err == nil && names != t.intent.ListedOnStage {
+		return refuse(control.ErrHeadMoved, "another addition to the stage has changed %q meanwhile", "/"+listed)
+	}
+	return err
 }
 
 // blame refuses a request for an unexpected path. Only one that a version has changed is worth another try.

@@ -115,7 +115,7 @@ func (h History) Save(ctx context.Context, from Source, name string) (skipped in
 	damaged := map[string]bool{}
 	err := writeTar(name, partSuffix, func(archive *tar.Writer) error {
 		err := h.eachChange(ctx, from, func(dir string) { damaged[cmp.Or(dir, ".")+"/"] = true }, func(c manifest.Change) error {
-			replacesLink := c.Old.Kind == manifest.Symlink && c.New.Count > 0 // a publish puts nothing beneath one unless it is deleted
+			replacesLink := c.Old.Kind == manifest.Symlink && c.New.Kind == manifest.Dir // a publish does that only to one that is deleted
 			if c.New.Kind == manifest.Absent || replacesLink {
 				deleted = append(deleted, c.Path)
 			}

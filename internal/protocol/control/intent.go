@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -20,6 +21,8 @@ type Intent struct {
 	Exclusions *Exclusions `json:"exclusions,omitempty"`
 	// Delete are the paths that the user named for deletion. No exclusion protects what lies there.
 	Delete []Path `json:"delete,omitempty"`
+	// Emptied are those of them at which the changes put an empty folder. That can't take the place of a full one.
+	Emptied []Path `json:"emptied,omitempty"`
 	// Copies stand for more changes than the request lists.
 	Copies *Copies `json:"copies,omitempty"`
 	// Unlink are the symlinks that the user has knowingly replaced by folders.
@@ -34,6 +37,8 @@ type Intent struct {
 	AllowStaged []Path `json:"allow_staged,omitempty"`
 	// Listed, if set, narrows the request's Expect to the names that come or go within this folder.
 	Listed *Path `json:"listed,omitempty"`
+	// ListedOnStage, if set, is the [NamesDigest] of what the request's stage changed in that folder when the publisher looked.
+	ListedOnStage object.ID `json:"listed_on_stage,omitzero"`
 	// WholeSet says that the changes to a stage are a part of a working copy, whose other files they may name.
 	WholeSet bool `json:"whole_set,omitempty"`
 	// OverwriteStaged is the request's Overwrite for the changes of the stage that it lands, and not for its own.
@@ -42,6 +47,19 @@ type Intent struct {
 	TakesOut bool `json:"takes_out,omitempty"`
 	// SpreadOnly says that the request's stage is not meant to land, and so needs nothing that the head has already.
 	SpreadOnly bool `json:"spread_only,omitempty"`
+}
+
+// NamesDigest sums up the names that come or go in a [manifest.Diff]. It is zero if none does.
+func NamesDigest(diff changeSeq) (digest object.ID, _ error) {
+	for c, err := range diff {
+		if err != nil {
+			return digest, err
+		}
+		if c.Old.Kind == manifest.Absent || c.New.Kind == manifest.Absent {
+			digest = object.Sum(append(digest[:], c.Path...))
+		}
+	}
+	return digest, nil
 }
 
 // A Spelling pairs a path from a list with a similar path that the user may have meant.

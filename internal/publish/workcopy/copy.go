@@ -44,6 +44,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // The state folder has copies/TREE/PREFIX/, each named by a hash, holding these.
@@ -73,6 +74,8 @@ type Options struct {
 	Patience time.Duration
 	// Temporary says that the tree ends with this process, and so needs no token.
 	Temporary bool
+	// Reader is for a request that repeats an id, and for [Copy.Resume] after one.
+	Reader *session.Reader
 }
 
 // A Copy is an open working copy. It need not have a record yet.

@@ -1,7 +1,6 @@
 package workcopy
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -37,7 +36,8 @@ type pending struct {
 	Fetched     bool      `json:"fetched,omitempty"`   // when recording any checkout
 	Head        uint64    `json:"head,omitempty"`      // when the request began
 	Serial      uint64    `json:"serial,omitempty"`
-	ClearsStale staleness `json:"cures,omitempty"` // if the request lands
+	ClearsStale staleness `json:"cures,omitempty"`   // if the request lands
+	Repeats     uint64    `json:"repeats,omitempty"` // the version that an earlier request made under this one's id
 }
 
 // A Settler decides a request for good, and says whether it landed.
@@ -65,9 +65,12 @@ func (c *Copy) Resume(ctx context.Context, settle Settler) error {
 	case recording:
 		return c.finish(edits.all, p.Base)
 	}
+	if p.Repeats != 0 {
+		return c.resumeRepeated(ctx, edits)
+	}
 	switch outcome, landed, err := settle(ctx, p.Request, p.Publisher); {
 	case errors.Is(err, control.ErrForgotten):
-		return c.RecordUnknown(edits)
+		return c.recordUnknown(edits)
 	case err != nil:
 		return err
 	case landed:
@@ -120,65 +123,8 @@ func (c *Copy) Landed(edits *Edits) error {
 	return c.conclude()
 }
 
-// Repeated enters in the record those of the saved request's edits that another request has made.
-// The version is that request's. If that has expired it is the head, and any other
-// edit may have been made and undone since.
-func (c *Copy) Repeated(ctx context.Context, edits *Edits, v, head Version, expired bool) error {
-	c.stopDraft()
-	held, err := c.changesTo(ctx, v)
-	if err != nil {
-		return err
-	}
-	defer held.Close()
-	made := c.NewEdits()
-	defer made.Close()
-	for pair, err := range align(edits, held) {
-		switch {
-		case err != nil || pair.left == nil:
-		case pair.right != nil && pair.left.New.Same(pair.right.New):
-			err = made.add(*pair.left)
-		case expired:
-			err = made.add(pair.left.unknown())
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if !expired && made.Changed() {
-		if err := c.noteGoingBack(ctx, made, v.Root().Version, head); err != nil {
-			return err
-		}
-	}
-	return c.recordEdits(made, pending{})
-}
-
-// noteGoingBack makes the copy stale if it has repeated a version that it was past, whose changes the head no longer has.
-// An old job that runs again and a rollback look alike, so the next publish must not guess.
-func (c *Copy) noteGoingBack(ctx context.Context, made *Edits, version uint64, head Version) error {
-	if l, err := readLabel(c.dir); err != nil || l.Seen < version {
-		return err
-	}
-	held, err := c.changesTo(ctx, head)
-	if err != nil {
-		return err
-	}
-	defer held.Close()
-	for pair, err := range align(made, held) {
-		if err != nil {
-			return err
-		}
-		if pair.left != nil && (pair.right == nil || !pair.left.New.Same(pair.right.New)) {
-			return c.relabel(func(l *label) { l.Stale = cmp.Or(l.Stale, wentBack) })
-		}
-	}
-	return nil
-}
-
-// RecordUnknown is for a saved request whose edits another may have made. It does nothing once they are being recorded.
-func (c *Copy) RecordUnknown(edits *Edits) error {
-	if c.work.Stage != publishing {
-		return nil
-	}
+// recordUnknown is for a saved request whose edits may have been made.
+func (c *Copy) recordUnknown(edits *Edits) error {
 	c.stopDraft()
 	return c.finish(markUnknown(edits), nil)
 }

@@ -27,10 +27,13 @@ type floor struct {
 	dir string
 	// single is the one file in which releases up to 0.3.0 kept the floor. It
 	// counts as one more root, and is never written.
-	single string
+	single  string
+	reserve string // see [Reader.Reserve]
 }
 
-func (s *state) floor() floor { return floor{dir: s.path("roots"), single: s.path("floor")} }
+func (s *state) floor() floor {
+	return floor{dir: s.path("roots"), single: s.path("floor"), reserve: filepath.Join(s.base, "reserve")}
+}
 
 func (f floor) path(version uint64) string {
 	return filepath.Join(f.dir, strconv.FormatUint(version, 10))

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -180,7 +181,13 @@ func (r *Reader) RaiseFloor(ctx context.Context, note []byte) (trust.SignedRoot,
 			return r.openRoot(ctx, c, note)
 		})
 	}
-	if err == nil {
+	if err != nil {
+		return root, err
+	}
+	if _, err = r.raise(root); isFull(err) {
+		if r.state.saveKeys() != nil || r.floor.saveInReserve(root) != nil {
+			_ = os.Remove(r.floor.reserve) // there may be none
+		}
 		_, err = r.raise(root)
 	}
 	return root, err

@@ -47,6 +47,7 @@ func StateDir(chosen string) (string, error) {
 // Processes share the folder without any lock, so one that is suspended holds
 // up no other.
 type state struct {
+	base      string // of all repositories
 	dir       string
 	everyList bool // see [Options.EveryKeyList]
 
@@ -61,7 +62,7 @@ func openState(chosen string, repo config.Repo, everyList bool) (*state, error) 
 	if err != nil {
 		return nil, err
 	}
-	s := &state{dir: filepath.Join(base, "repos", object.Sum([]byte(repo.Name + "\n" + repo.RootKey)).String()[:32]), everyList: everyList}
+	s := &state{base: base, dir: filepath.Join(base, "repos", object.Sum([]byte(repo.Name + "\n" + repo.RootKey)).String()[:32]), everyList: everyList}
 	if s.keys, err = repo.Chain(); err != nil {
 		return nil, err
 	}
