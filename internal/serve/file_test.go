@@ -197,6 +197,17 @@ func TestPipGetsAFoldersIndexPageAndCopiersItsListing(t *testing.T) {
 	}
 }
 
+func TestAnOldPipGetsAFoldersIndexPageWhichNoCacheKeeps(t *testing.T) {
+	s := newSite(t)
+	s.publish(files{"simple/demo/index.html": "the page"})
+	for _, path := range []string{"/v/1/simple/demo/", "/v/1/simple/demo/index.html"} {
+		s.wantBody(s.do(path, "Accept: text/html", "User-Agent: pip/21.3.1 {}"), 200, "the page", "Content-Type: text/html", "Cache-Control: no-store")
+	}
+	if got := s.want(s.do("/v/1/simple/demo/", "Accept: text/html"), 200); !strings.Contains(got.header.Get("Vary"), "User-Agent") {
+		t.Errorf("a cache may give pip the listing, which has Vary: %s", got.header["Vary"])
+	}
+}
+
 func TestGzipIsOneStreamWhicheverPiecesAreCached(t *testing.T) {
 	s := newSite(t)
 	gunzip := func(path string) string {

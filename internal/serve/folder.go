@@ -12,10 +12,18 @@ const (
 	indexPage = "index.html"
 	// pythonIndex is how pip and its kin ask for a package index's page (PEP 691). No browser renders it.
 	pythonIndex = "application/vnd.pypi.simple.v1+html"
+	html        = "text/html"
 )
 
-func wantsPythonIndex(r *http.Request) bool {
-	return strings.Contains(strings.Join(r.Header["Accept"], ","), pythonIndex)
+// pythonIndexType returns the type in which a Python installer wants an index page, or "" for any other client.
+func pythonIndexType(r *http.Request) string {
+	switch {
+	case strings.Contains(strings.Join(r.Header["Accept"], ","), pythonIndex):
+		return pythonIndex
+	case strings.HasPrefix(r.UserAgent(), "pip/"): // before 22.2
+		return html
+	}
+	return ""
 }
 
 // sendFolder sends a folder's index page to a Python installer, and its listing to all others.
@@ -26,8 +34,8 @@ func (f *fileHandler) sendFolder(w *reply, r *http.Request, root trust.SignedRoo
 		return err
 	}
 	if page.Kind == manifest.File {
-		w.Header().Set("Vary", "Accept")
-		if wantsPythonIndex(r) {
+		w.Header().Set("Vary", "Accept, User-Agent")
+		if pythonIndexType(r) != "" {
 			return f.sendPath(w, r, root, path+indexPage)
 		}
 	}

@@ -67,8 +67,11 @@ func (f *fileHandler) sendPath(w *reply, r *http.Request, root trust.SignedRoot,
 			f.reader.fetcher.NoteRead(path)
 		}
 		mediaType := c.mediaType()
-		if _, name := manifest.Split(path); name == indexPage && wantsPythonIndex(r) {
-			mediaType = []string{pythonIndex}
+		if _, name := manifest.Split(path); name == indexPage && pythonIndexType(r) != "" {
+			if mediaType = []string{pythonIndexType(r)}; mediaType[0] == html {
+				w.Header()["Cache-Control"] = noStore // a cache that ignores Vary would give browsers a publisher's page
+				delete(w.Header(), "X-Accel-Expires")
+			}
 		}
 		if err := f.file(w, r, &c, mediaType); err != nil {
 			return f.checkTakedown(r.Context(), root, path, c.file, err) // its bytes may have been erased meanwhile

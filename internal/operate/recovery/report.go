@@ -227,6 +227,7 @@ func (r Report) addLosses(text *lines) {
 	text.addIf(len(r.EarlierExports) > 0, "An earlier run saved the files of a dropped history in %s.", strings.Join(r.EarlierExports, " and "))
 	text.addIf(r.Seen > r.From, "The versions up to %d were given up: publish the changes since %d again, if they are wanted.", r.Seen, r.From)
 	text.addIf(r.Seen <= r.From && r.Answered == 0, "No other server answered, so it is not known whether later versions were lost.")
+	text.addIf(r.Seen > r.From || r.Answered == 0 || r.Forked > 0, "Sign and publish each apt suite's Release again. Until then a machine that holds a lost one can't update, and under trusted=yes apt doesn't say so.")
 	text.addIf(r.IDsUnknown > 0, "Versions whose --id no checkpoint gave: %d. Don't run their jobs again, or they may land twice.", r.IDsUnknown)
 	text.addIf(r.IDsGuarded, "So for a week a publish with an unknown --id is refused if it would change anything.")
 	text.addIf(r.IDsGuarded && r.Version > 0, "End each new job's id in @%d.", r.Version)

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -9,12 +8,10 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-func TestKnownAReadOfAnErasedFileEndsInTimeBesideAPausedMirror(t *testing.T) {
-	var fault error
+func TestAReadOfAnErasedFileEndsInTimeBesideAPausedMirror(t *testing.T) {
 	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		content := testrepo.Binary(1, 2<<20)
 		live, paused, empty := repo.NewMirror(), repo.NewMirror(), repo.NewMirror()
@@ -34,12 +31,11 @@ func TestKnownAReadOfAnErasedFileEndsInTimeBesideAPausedMirror(t *testing.T) {
 			honest.ServeHTTP(w, r)
 		})
 		began := time.Now()
-		if _, err := read(t, s, "pkg"); err == nil {
-			t.Fatal("the file was read")
+		if _, err := read(t, s, "pkg"); err == nil || !strings.Contains(err.Error(), "erased by takedown 1") {
+			t.Errorf("the read gave %v", err)
 		}
-		if took := time.Since(began); took > 3*failoverTime {
-			fault = fmt.Errorf("the read took %v", took)
+		if took := time.Since(began); took > failoverTime+2*time.Second {
+			t.Errorf("the read took %v", took)
 		}
 	})
-	testbug.Known(t, "erased-file-waits-for-a-paused-mirror", fault)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/read/session/hedge"
 	"github.com/harborline/slipway/internal/read/session/silence"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
@@ -58,7 +59,7 @@ func (s *Session) fetchInTime(ctx context.Context, items []fetch.Item, each func
 	if err == nil {
 		return nil
 	}
-	if errors.Is(context.Cause(ctx), silence.ErrTimedOut) {
+	if timedOut(ctx) {
 		if errors.Is(err, context.Canceled) {
 			err = fail.As(fail.ErrUnavailable, "nothing came from %s or any other server", s.holder)
 		}
@@ -82,6 +83,10 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 		err := s.reader.pool.FetchItems(ctx, items, each)
 		left, ok := errors.AsType[*fetch.IncompleteError](err)
 		if !ok {
+			// Beside a silent server the others' refusals end no round.
+			if cut, ok := errors.AsType[*fetch.CancelledError](err); ok && cut.Left.Refusals > 0 && timedOut(ctx) {
+				last, holders = cut.Left, s.stillHolding(cut.Left.Refusers)
+			}
 			return mostTelling(ctx, err, last)
 		}
 		holders = found
@@ -110,6 +115,16 @@ func (s *Session) fetchInRounds(ctx context.Context, items []fetch.Item, each fu
 	}
 }
 
+func timedOut(ctx context.Context) bool { return errors.Is(context.Cause(ctx), silence.ErrTimedOut) }
+
+// stillHolding returns those of the named servers that soon show that they have the version. It is for a read whose time is up.
+func (s *Session) stillHolding(names []string) []*wire.Client {
+	ctx, cancel := context.WithTimeout(s.reader.backgroundCtx, hedge.Delay)
+	defer cancel()
+	servers := slices.DeleteFunc(slices.Concat(s.servers.Mirrors, s.servers.Origins), func(c *wire.Client) bool { return !slices.Contains(names, c.String()) })
+	return succeeded(servers, hedge.Ask(ctx, [][]*wire.Client{servers}, s.reader.askRoot(s.root.Version), hedge.AnyAnswer, 0))
+}
+
 // inconclusive is a failed fetch that no holder of the version has refused.
 type inconclusive struct{ error }
 
@@ -132,7 +147,7 @@ func markInconclusive(err error, holders []*wire.Client) error {
 
 // mostTelling returns the servers' last error in place of err, if err is only a timeout.
 func mostTelling(ctx context.Context, err error, said *fetch.IncompleteError) error {
-	if said != nil && errors.Is(err, context.Canceled) && errors.Is(context.Cause(ctx), silence.ErrTimedOut) {
+	if said != nil && errors.Is(err, context.Canceled) && timedOut(ctx) {
 		return said
 	}
 	return err

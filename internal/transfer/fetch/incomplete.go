@@ -104,6 +104,14 @@ func (e *IncompleteError) Error() string {
 
 func (e *IncompleteError) Unwrap() error { return e.kind }
 
+// A CancelledError is the error of a fetch's context, with what the sources had said by then.
+type CancelledError struct {
+	error
+	Left *IncompleteError
+}
+
+func (e *CancelledError) Unwrap() error { return e.error }
+
 // merge joins two errors, either of which may be nil.
 func (e *IncompleteError) merge(other *IncompleteError) *IncompleteError {
 	if e == nil || other == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -126,7 +127,10 @@ func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), open func() 
 			return ctx.Err()
 		})
 	}
-	if err := group.Wait(); err != nil {
+	switch err := group.Wait(); {
+	case errors.Is(err, context.Canceled) && incomplete != nil:
+		return &CancelledError{err, incomplete}
+	case err != nil:
 		return err
 	}
 	if incomplete == nil {

@@ -154,6 +154,11 @@ func (p *Pool) BackOff(source Source, cause error) {
 	})
 }
 
+// PassOver asks a source only after all others, for so long.
+func (p *Pool) PassOver(source Source, span time.Duration) {
+	p.noteOf(source, func(s *schedule.Source, now time.Time) { s.PassOver(now.Add(span)) })
+}
+
 // ResetBackoffs forgets the failures of every source that hasn't lied.
 func (p *Pool) ResetBackoffs() {
 	p.update(func(now time.Time) {

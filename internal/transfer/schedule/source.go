@@ -238,6 +238,9 @@ func (s *Source) Failed(now time.Time) {
 	s.failures++
 }
 
+// PassOver backs a source off until a time, and counts no failure.
+func (s *Source) PassOver(until time.Time) { s.backoffUntil = later(s.backoffUntil, until) }
+
 // Lied backs a source off for the longest time.
 func (s *Source) Lied(now time.Time) {
 	s.bannedUntil = now.Add(maxBackoff)

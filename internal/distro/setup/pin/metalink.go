@@ -22,8 +22,8 @@ type DnfDownloads struct{ Parallel, PerEntry int }
 
 // Metalink returns a list for dnf, whose index has that hash.
 //
-// dnf knows no fallbacks: it uses the next entry whenever those before are busy. So the mirrors, or the
-// first named server, are repeated until they can take every download. A lower limit for this
+// dnf knows no fallbacks: it uses the next entry whenever those before are busy. So each mirror, or the
+// first named server, is repeated until it can take every download, as it must if the others freeze. A lower limit for this
 // repository wouldn't do, since dnf takes its limits from whichever repository has the first package.
 func (f *Folder) Metalink(list List, index object.ID, downloads DnfDownloads) string {
 	preferred := slices.IndexFunc(list.URLs, func(url string) bool { return f.Reader.IsOrigin(pinlist.ServerOf(url, list.Version)) })
@@ -32,11 +32,8 @@ func (f *Folder) Metalink(list List, index object.ID, downloads DnfDownloads) st
 	}
 	urls := list.URLs
 	if preferred > 0 && preferred < len(urls) {
-		var repeats []string
-		for (preferred+len(repeats))*max(downloads.PerEntry, 1) < min(downloads.Parallel, maxDnfDownloads) {
-			repeats = append(repeats, urls[len(repeats)%preferred])
-		}
-		urls = slices.Concat(urls[:preferred], repeats, urls[preferred:])
+		rounds := 1 + max(min(downloads.Parallel, maxDnfDownloads)-1, 0)/max(downloads.PerEntry, 1)
+		urls = slices.Concat(slices.Repeat(urls[:preferred], rounds), urls[preferred:])
 		if preferred > 1 { // dnf swaps a server that it can't reach with the last entry
 			urls = append(urls, urls[preferred-1])
 		}

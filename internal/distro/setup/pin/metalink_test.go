@@ -25,7 +25,8 @@ func TestAMetalinkKeepsDnfFromTheOrigin(t *testing.T) {
 			{[]string{"http://a"}, DnfDownloads{3, 3}, "a origin"},
 			{[]string{"http://a"}, DnfDownloads{7, 3}, "a a a origin"},
 			{[]string{"http://a", "http://b"}, DnfDownloads{3, 3}, "a b origin b"},
-			{[]string{"http://a", "http://b"}, DnfDownloads{99, 3}, "a b a b a b a origin b"},
+			{[]string{"http://a", "http://b"}, DnfDownloads{99, 3}, strings.Repeat("a b ", 7) + "origin b"},
+			{[]string{"http://a", "http://b", "http://c"}, DnfDownloads{6, 3}, "a b c a b c origin c"},
 		} {
 			list := List{Version: 1, URLs: pinlist.Plain.URLs(append(c.mirrors, repo.Origin.URL), 1, "")}
 			var got []string

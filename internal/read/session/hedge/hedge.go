@@ -61,7 +61,9 @@ func Ask[T any](ctx context.Context, waves [][]*wire.Client, ask Question[T], en
 	defer timer.Stop()
 	pending := 0
 	satisfied := false
+	var latest []*wire.Client // those of the last wave that have yet to fail
 	askNextWave := func() {
+		latest = slices.Clone(waves[0])
 		for _, c := range waves[0] {
 			pending++
 			go func() { arrived <- askOne(ctx, c, ask) }()
@@ -70,7 +72,7 @@ func Ask[T any](ctx context.Context, waves [][]*wire.Client, ask Question[T], en
 		timer.Reset(Delay)
 	}
 	for {
-		for pending == 0 && !satisfied && len(waves) > 0 {
+		for (pending == 0 || len(latest) == 0) && !satisfied && len(waves) > 0 {
 			askNextWave()
 		}
 		if pending == 0 {
@@ -86,6 +88,9 @@ func Ask[T any](ctx context.Context, waves [][]*wire.Client, ask Question[T], en
 		case r := <-arrived:
 			pending--
 			replies = append(replies, r)
+			if r.Err != nil {
+				latest = slices.DeleteFunc(latest, func(c *wire.Client) bool { return c == r.From })
+			}
 			if !satisfied && r.Err == nil && enough(r.Value) {
 				satisfied = true
 				timer.Reset(linger)

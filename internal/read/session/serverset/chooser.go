@@ -141,9 +141,13 @@ func Learn[T any](ctx context.Context, c *Chooser, set Set, replies []hedge.Repl
 		return set
 	}
 	var samples []sample
+	set.silent = nil
 	for _, reply := range replies {
 		if !slices.Contains(set.Mirrors, reply.From) {
 			continue
+		}
+		if errors.Is(reply.Err, hedge.ErrSilent) && reply.Latency >= hedge.Delay {
+			set.silent = append(set.silent, reply.From)
 		}
 		s := sample{url: reply.From.String(), latency: reply.Latency, atLeast: !reply.Answered}
 		if !reply.Answered && !errors.Is(reply.Err, hedge.ErrSilent) {

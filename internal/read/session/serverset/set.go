@@ -66,6 +66,7 @@ type Set struct {
 	firstWave  int                            // how many of the mirrors are asked at once
 	peers      int                            // how many of them share the transfers
 	roundTrips map[*wire.Client]time.Duration // of those that have answered
+	silent     []*wire.Client                 // mirrors that were outwaited
 	Listed     []trust.Mirror                 // the list that the mirrors come from
 	OriginURLs []string                       // recognises an origin node, also among named servers
 }
@@ -192,6 +193,9 @@ func (set Set) Feed(pool *fetch.Pool) {
 	})
 	for c, roundTrip := range set.roundTrips {
 		pool.SawRoundTrip(c, roundTrip)
+	}
+	for _, c := range set.silent {
+		pool.PassOver(c, hedge.Timeout)
 	}
 }
 

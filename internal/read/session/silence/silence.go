@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/wire"
 )
 
@@ -42,7 +43,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		response.Body = notedBody{response.Body, t.progressOf(request)}
+		response.Body = &notedBody{response.Body, t.progressOf(request), refusalBytes(request)}
 	}
 	return response, nil
 }
@@ -61,14 +62,27 @@ func (t *Transport) progressOf(request *http.Request) func() {
 	}
 }
 
+// refusalBytes bounds the length of a reply in which a server says that it lacks all the objects asked for.
+func refusalBytes(request *http.Request) int {
+	switch path := request.URL.Path; {
+	case strings.HasSuffix(path, wire.PathObjects):
+		return int(request.ContentLength) / len(object.ID{}) * object.MaxHeaderSize
+	case strings.Contains(path, wire.PathParts):
+		return object.MaxHeaderSize
+	}
+	return 0
+}
+
 type notedBody struct {
 	io.ReadCloser
 	progress func()
+	// unproven is how many more bytes may come before the reply is known to be more than a refusal.
+	unproven int
 }
 
-func (b notedBody) Read(p []byte) (int, error) {
+func (b *notedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	if n > 0 {
+	if b.unproven -= n; n > 0 && b.unproven < 0 {
 		b.progress()
 	}
 	return n, err
