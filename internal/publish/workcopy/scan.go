@@ -330,7 +330,7 @@ func (w *worker) readFile(dir *folder, old, file fileState) (err error) {
 	var now fileState
 	if refusal := w.checkPrivate(dir, file); refusal != nil { // before any of it is uploaded
 		err = refusal
-		if file.Size <= MaxKeyFile {
+		if dir.closed == "" && file.Size <= MaxKeyFile {
 			_, keyErr := fileHasher{w.files.build, manifest.Discard, &w.Tally.Bytes}.read(w.ctx, dir, file)
 			err = cmp.Or(keyErr, refusal)
 		}
