@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/origin/state"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/harborline/slipway/internal/origin/state"
 )
 
 func TestOnlyTwoTakedownsSearchAtOnce(t *testing.T) {
