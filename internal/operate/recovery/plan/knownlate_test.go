@@ -7,7 +7,7 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
-func TestKnownARetiredKeyWithholdsNothingAfterARecovery(t *testing.T) {
+func TestARetiredKeyWithholdsNothingAfterARecovery(t *testing.T) {
 	lost := newOrigin(true).publish()
 	after := onBackup(lost).recovered(t)
 	thief := lost.clone()
@@ -16,7 +16,9 @@ func TestKnownARetiredKeyWithholdsNothingAfterARecovery(t *testing.T) {
 		c.Takedown.Head = after.Head().Version // as the leader's search sets it
 		after.do(c)
 	}
-	testbug.Known(t, "lost-disks-key-erases-a-file-after-recover", faultIf(len(after.Takedowns().Orders) > 0, "the lost disk's key has withheld a file"))
+	if len(after.Takedowns().Orders) > 0 {
+		t.Error("the lost disk's key has withheld a file")
+	}
 }
 
 // A checkpoint of 0.6.0 has only the latest ids.
