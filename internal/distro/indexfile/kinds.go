@@ -140,6 +140,14 @@ func SignatureOf(format Format, index string) string {
 	return ""
 }
 
+// ShardsOf returns where clients look for the sharded form of a conda index, or "" if it has none.
+func ShardsOf(index string) string {
+	if path.Base(Stem(index)) != "repodata.json" {
+		return ""
+	}
+	return path.Join(path.Dir(index), "repodata_shards.msgpack.zst")
+}
+
 // IsMetadata reports whether a path is that of an index, its signature or a hidden file.
 func IsMetadata(name string) bool {
 	return strings.HasPrefix(path.Base(name), ".") || HasIndexName(strings.TrimSuffix(name, path.Ext(name))) || HasIndexName(name)

@@ -48,7 +48,7 @@ func (l Links) Readings(name, file string) (readings []Reading) {
 		bases := []string{root}
 		if !IsInComponent(at) { // so it may be a flat repository
 			own, isInOne := ArchiveRoot(name)
-			for _, dir := range ancestors(name) {
+			for _, dir := range nearest(name) {
 				if isInOne && dir == own {
 					break
 				}
@@ -63,7 +63,7 @@ func (l Links) Readings(name, file string) (readings []Reading) {
 	case format == Release:
 		return []Reading{{name, []string{dir}}}
 	case !inDists:
-		return []Reading{{name, ancestors(name)}}
+		return []Reading{{name, nearest(name)}}
 	}
 	return readings
 }
@@ -103,6 +103,13 @@ func (l Links) IsUnlisted(list, archive string, realFolder func(string) (string,
 		}
 	}
 	return isInSuite, nil
+}
+
+// nearest returns the folders that a flat repository's names may start from.
+func nearest(name string) []string {
+	const most = 16
+	dirs := ancestors(name)
+	return slices.Clone(dirs[:min(len(dirs), most)])
 }
 
 // ancestors returns the folders above a path, nearest first.

@@ -24,7 +24,7 @@ const (
 
 var errLZ4 = errors.New("its lz4 data is damaged")
 
-// An lz4Reader decodes frames, without comparing their checksums.
+// An lz4Reader decodes frames.
 type lz4Reader struct {
 	in      *bufio.Reader
 	err     error
@@ -33,6 +33,7 @@ type lz4Reader struct {
 	packed  []byte
 	text    []byte // the window, and then the last block
 	read    int    // in text
+	sum     xxh32  // of the frame's text so far
 }
 
 func (r *lz4Reader) Read(p []byte) (int, error) {
@@ -72,7 +73,7 @@ func (r *lz4Reader) beginFrame() {
 		return
 	}
 	header := r.take(len(lz4Magic) + 3)
-	r.inFrame, r.flags = true, header[len(lz4Magic)]
+	r.inFrame, r.flags, r.sum = true, header[len(lz4Magic)], xxh32{}
 	if r.err == nil && (string(header[:len(lz4Magic)]) != lz4Magic || r.flags&lz4HasDictionary != 0) {
 		r.err = errLZ4
 	}
@@ -88,7 +89,9 @@ func (r *lz4Reader) readBlock() {
 	case r.err != nil:
 		return
 	case size == 0:
-		r.skipIf(lz4HasSum, 4)
+		if r.flags&lz4HasSum != 0 && binary.LittleEndian.Uint32(r.take(4)) != r.sum.sum() && r.err == nil {
+			r.err = errLZ4
+		}
 		r.inFrame = false
 		return
 	case size&^stored > lz4MaxBlock:
@@ -100,6 +103,7 @@ func (r *lz4Reader) readBlock() {
 			r.text, r.err = appendLZ4(r.text, packed)
 		}
 	}
+	r.sum.write(r.text[r.read:])
 	r.skipIf(lz4HasBlockSums, 4)
 }
 

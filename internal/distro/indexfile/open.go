@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/ulikunitz/xz/lzma"
@@ -26,7 +26,20 @@ var (
 	errTooLarge    = errors.New("it has over 8 GiB")
 )
 
-const lzmaMagic = "\x5d\x00\x00"
+// lzmaDictionary returns the size that an lzma file's header gives, or 0 for any other file. The format has no magic number,
+// but its tools round that size up to two or three times a power of two, which no text or tar begins with.
+func lzmaDictionary(start []byte) uint32 {
+	const lastProperties, least = 224, 4096
+	if len(start) < 5 || start[0] > lastProperties {
+		return 0
+	}
+	size := binary.LittleEndian.Uint32(start[1:])
+	isUsual := start[0] == 0x5d && size%(1<<16) == 0
+	if size < least || (!isUsual && size>>bits.TrailingZeros32(size) > 3) {
+		return 0
+	}
+	return size
+}
 
 // unreadMagics are those of lzip, lzop, lrzip, compress and lz4's legacy frame.
 var unreadMagics = []string{"LZIP", "\x89LZO", "LRZI", "\x1f\x9d", "\x02\x21\x4c\x18"}
@@ -47,7 +60,7 @@ func Compression(start []byte) string {
 		return codec.Extension
 	case has(lz4Magic):
 		return ".lz4"
-	case has(lzmaMagic):
+	case lzmaDictionary(start) > 0:
 		return ".lzma"
 	case has(zchunkMagic):
 		return ".zck"
@@ -101,8 +114,7 @@ func (p *Plain) decoder(raw *bufio.Reader, start string) (io.Reader, error) {
 	case ".lz4":
 		return &lz4Reader{in: raw}, memory.need(lz4Memory)
 	case ".lzma":
-		dictionary := binary.LittleEndian.Uint32([]byte(start + strings.Repeat("\x00", 2))[1:])
-		if err := memory.need(int(min(dictionary, xz.MaxDictionary))); err != nil {
+		if err := memory.need(int(min(lzmaDictionary([]byte(start)), xz.MaxDictionary))); err != nil {
 			return nil, err
 		}
 		return lzma.ReaderConfig{DictCap: xz.MaxDictionary}.NewReader(raw)

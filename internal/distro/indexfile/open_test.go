@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/ulikunitz/xz"
+	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborline/slipway/internal/testutil/testindex"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -77,4 +78,23 @@ func FuzzOpen(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, file []byte) {
 		_, _ = io.CopyN(io.Discard, open(bytes.NewReader(file)), 1<<20)
 	})
+}
+
+func TestAWrongChecksumOfLZ4IsFound(t *testing.T) {
+	files, _ := stockFiles()
+	file := files["list.lz4"]
+	file[bytes.Index(file, []byte("location"))]++
+	if _, err := io.ReadAll(open(bytes.NewReader(file))); !errors.Is(err, errLZ4) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestLZMAIsReadWhateverItsProperties(t *testing.T) {
+	var file bytes.Buffer
+	w := testrepo.Must(lzma.WriterConfig{Properties: &lzma.Properties{LC: 4}, DictCap: 3 << 12}.NewWriter(&file))
+	testrepo.Must(io.WriteString(w, "Filename: a"))
+	testrepo.Must(w, w.Close())
+	if got, _, err := describe(AptList, &file); got != "a -1" || err != nil {
+		t.Errorf("got %q, %v", got, err)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // indexTurn is how long other publishes may have to wait while one's indexes are judged.
@@ -112,7 +113,7 @@ func (t *transaction) indexSource() indexguard.Source {
 		return sums
 	})
 	return indexguard.Source{
-		Nodes: t.nodes, Files: t.store.Files(), Withdrawn: t.store.Withdrawn, Unsent: t.DryRun, Key: t.Owner,
+		Nodes: t.nodes, Files: t.store.Files(), Withdrawn: t.store.Withdrawn, Unsent: t.DryRun, Key: t.Owner, Unlimited: t.Grant.Role == credential.Admin,
 		TakenDown: func(sum indexfile.ShortSum) bool { return takenDown()[sum] },
 	}
 }

@@ -302,6 +302,8 @@ func TestAnIndexThatCouldBeReadStillCanBe(t *testing.T) {
 		{name: "repomd.xml", base: repomd, send: "repodata/repomd.xml=", want: unreadable},
 		{name: "with no primary", base: repomd, send: "repodata/repomd.xml=<repomd/>", want: `"repodata/repomd.xml" would name no primary`},
 		{name: "a channel of nothing", base: channel, send: "repodata.json={}", want: "~repodata.json"},
+		{name: "its shards left behind", base: channel + "repodata_shards.msgpack.zst=1", send: "repodata.json={}", want: `"repodata_shards.msgpack.zst" would not`},
+		{name: "its shards made again", base: channel + "repodata_shards.msgpack.zst=1", send: "repodata.json={} repodata_shards.msgpack.zst=2", want: "~repodata.json ~repodata_shards.msgpack.zst"},
 		{name: "conda", base: channel, send: "repodata.json=", want: unreadable},
 		{name: "pacman", base: database, send: "os/core.db=", want: unreadable},
 		{name: "a database of nothing", base: database, send: "os/core.db=" + strings.Repeat("\x00", 1024), want: "~os/core.db"},

@@ -19,17 +19,16 @@ import (
 // A catalog has a tree's symlinks and indexes, and finds those that a changed path can matter to.
 // It never changes, and shares all but its differences with the catalog that it was made from.
 type catalog struct {
-	root    object.ID
-	marks   *btreemap.BTreeMap[string, *mark] // by their paths, in tree order
-	filed   *btreemap.BTreeMap[filing, struct{}]
-	indexes int
-	// ownBytes is about what it doesn't share, and moved counts the paths of all the moves that led to it.
-	ownBytes, moved int
+	root  object.ID
+	marks *btreemap.BTreeMap[string, *mark] // by their paths, in tree order
+	filed *btreemap.BTreeMap[filing, struct{}]
+	// bytes is about its memory, ownBytes the part that it doesn't share, and moved counts the paths of all the moves that led to it.
+	bytes, ownBytes, moved int
 	// damage, unless nil, has kept the survey out of some folder, so marks may be lacking.
 	damage error
 }
 
-// A mark is a symlink, or a file with an index's name. A symlink takes about 250 bytes, and an index 600.
+// A mark is a symlink, or a file with an index's name. A symlink takes about 250 bytes, and an index 700.
 type mark struct {
 	path string
 	// end is the index or folder that a reader finds there, by its real path. It is nil for anything else.
@@ -45,7 +44,16 @@ func (m *mark) leadsTo(kind manifest.Kind) bool {
 	return m != nil && m.end != nil && m.end.Kind == kind
 }
 
-func (m *mark) bytes() int { return 300 + len(m.path) + 40*len(m.labels) + 150*len(m.indexes) }
+func (m *mark) bytes() int {
+	size := 128 + len(m.path) + 48*len(m.labels)
+	if m.end != nil {
+		size += 160 + len(m.end.Path)
+	}
+	for _, i := range m.indexes {
+		size += 96 + 16*len(i.Bases) + len(i.At)
+	}
+	return size
+}
 
 // An index is one form of one, such as a Packages.gz, as clients read it.
 type index struct {
@@ -127,7 +135,7 @@ func (c catalog) draft(root object.ID) *catalog {
 // put replaces a path's mark, or deletes it if the next is nil.
 func (c *catalog) put(path string, next *mark) {
 	if _, old, found := c.marks.Delete(path); found {
-		c.indexes -= len(old.indexes)
+		c.bytes -= old.bytes()
 		for _, l := range old.labels {
 			c.filed.Delete(filing{l, path})
 		}
@@ -136,7 +144,7 @@ func (c *catalog) put(path string, next *mark) {
 		return
 	}
 	c.marks.ReplaceOrInsert(next.path, next)
-	c.indexes += len(next.indexes)
+	c.bytes += next.bytes()
 	c.ownBytes += next.bytes()
 	for _, l := range next.labels {
 		c.filed.ReplaceOrInsert(filing{l, next.path}, struct{}{})
@@ -172,16 +180,6 @@ func (c *catalog) linksTo(end string) iter.Seq[string] {
 			}
 		}
 	}
-}
-
-// has reports whether the tree has an index that names the same files.
-func (c *catalog) has(i *index) bool {
-	for path := range c.labelled(i.label()) {
-		if slices.ContainsFunc(c.mark(path).indexes, i.sameAs) {
-			return true
-		}
-	}
-	return false
 }
 
 // A pathSet is in tree order. Its zero value is empty, and copies share their memory.

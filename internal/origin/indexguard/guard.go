@@ -44,6 +44,8 @@ type Source struct {
 	TakenDown func(indexfile.ShortSum) bool
 	// Unsent says that the store need not have the new files, as in a dry run. Those that it lacks then pass.
 	Unsent bool
+	// Unlimited lets its trees have any number of symlinks and indexes.
+	Unlimited bool
 	// Key is whose share of the memory it reads indexes with.
 	Key string
 }
@@ -63,8 +65,9 @@ type Guard struct {
 	shelf     shelf
 
 	tuning
-	budget  *budget
-	parsing keylock.Set[content]
+	catalogBytes int // the most that a request may bring a catalog to
+	budget       *budget
+	parsing      keylock.Set[content]
 }
 
 // tuning has the sizes at which the guard changes its ways. None affects a verdict.
@@ -92,7 +95,8 @@ func New(dir string) *Guard {
 		shelf:     shelf{dir: dir},
 		budget:    newBudget(),
 
-		tuning: tuning{quickFile: 16 << 10, fewNames: 1024, provenBytes: 64 << 10},
+		catalogBytes: maxCatalogBytes,
+		tuning:       tuning{quickFile: 16 << 10, fewNames: 1024, provenBytes: 64 << 10},
 	}
 }
 

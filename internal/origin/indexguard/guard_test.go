@@ -29,15 +29,16 @@ type memory struct {
 	objects     map[object.ID]object.Object
 	built       map[string]manifest.Entry
 	decoded     sync.Map
+	takenDown   map[object.ID]bool
 	gets, loads int
 }
 
 func newMemory() *memory {
-	return &memory{objects: map[object.ID]object.Object{}, built: map[string]manifest.Entry{}}
+	return &memory{objects: map[object.ID]object.Object{}, built: map[string]manifest.Entry{}, takenDown: map[object.ID]bool{}}
 }
 
 func (m *memory) source() Source {
-	return Source{Nodes: m, Files: m, Withdrawn: func(manifest.Entry) bool { return false }}
+	return Source{Nodes: m, Files: m, Withdrawn: func(file manifest.Entry) bool { return m.takenDown[file.Sum] }}
 }
 
 func (m *memory) put(o object.Object) error {

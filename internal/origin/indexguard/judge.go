@@ -79,7 +79,7 @@ func (s *Step) settle(ctx context.Context) error {
 func (s *Step) ReadNew(ctx context.Context) error {
 	tasks := s.after.tasksOf(ctx, s.touched)
 	err := inParallel(ctx, s.before, len(tasks), func(before *finder, at int) error {
-		if i := tasks[at].index; i.file.Size > s.after.quickFile && !s.before.has(i) {
+		if i := tasks[at].index; i.file.Size > s.after.quickFile && !s.before.has(ctx, i) {
 			earlier, _ := before.formsOf(i)
 			_ = s.after.readAhead(before.ctx, i, earlier) // whoever needs it meets the same error
 		}
@@ -112,7 +112,7 @@ type check struct {
 
 func (r *round) newCheck(now *finder, t task) *check {
 	c := &check{round: r, task: t, ctx: now.ctx, now: now, previous: r.before.finder(now.ctx)}
-	c.isNew = t.index != nil && !r.before.has(t.index)
+	c.isNew = t.index != nil && !r.before.has(c.ctx, t.index)
 	c.exempt = NewExemptions(c.readPartial)
 	return c
 }

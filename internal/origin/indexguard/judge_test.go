@@ -23,7 +23,10 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-var histories = flag.Uint64("histories", 40, "how many random histories the judge with no cache follows")
+var (
+	histories    = flag.Uint64("histories", 40, "how many random histories the judge with no cache follows")
+	firstHistory = flag.Uint64("first-history", 0, "the seed of the first")
+)
 
 // judgeAfresh remembers nothing, and looks at no difference: it surveys both trees, and judges every name of every index.
 func judgeAfresh(t *testing.T, m *memory, before, after object.ID) (dates string, _ error) {
@@ -205,7 +208,7 @@ func (w world) restart(dir string) *Guard {
 func TestTheGuardAgreesWithAJudgeThatHasNoCache(t *testing.T) {
 	t.Parallel()
 	verdicts := map[bool]int{}
-	for seed := range *histories {
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
 		w := world{newMemory(), rand.New(rand.NewPCG(seed, 1)), t}
 		ctx, dir := t.Context(), t.TempDir()
 		var last, head object.ID
@@ -216,9 +219,13 @@ func TestTheGuardAgreesWithAJudgeThatHasNoCache(t *testing.T) {
 			if got == nil {
 				got = step.CheckReplacements(ctx)
 			}
-			if isFault(t, got) != isFault(t, want) || (step != nil && suitesOf(t, step) != suites) {
-				t.Fatalf("seed %d, %s: got %v; want %v, and the suites %s\nthe step:%s\nthe others:%s\nbefore:%s",
-					seed, how, got, want, suites, w.show(before, after), w.show(last, before), w.show(object.ID{}, before))
+			found := suites
+			if step != nil {
+				found = suitesOf(t, step)
+			}
+			if isFault(t, got) != isFault(t, want) || found != suites {
+				t.Fatalf("seed %d, %s: got %v; want %v\nsuites: %s\nwanted: %s\nthe step:%s\nthe others:%s\nbefore:%s",
+					seed, how, got, want, found, suites, w.show(before, after), w.show(last, before), w.show(object.ID{}, before))
 			}
 			verdicts[got == nil]++
 			return got == nil
@@ -227,10 +234,14 @@ func TestTheGuardAgreesWithAJudgeThatHasNoCache(t *testing.T) {
 			switch w.IntN(12) {
 			case 0:
 				guard = w.restart(dir)
+			case 3:
+				if file := testrepo.Must(resolve(ctx, manifest.Tree{Nodes: w, Root: head}, w.anEdit(head).path)); file.Kind == manifest.File && file.Size > 1 {
+					w.takenDown[file.Sum] = true
+				}
 			case 1, 2:
 				testrepo.Must(dir, guard.Warm(ctx, w.source(), head))
 				kept, fresh := testrepo.Must(guard.view(ctx, w.source(), head)), testrepo.Must(guard.survey(ctx, w.source(), head))
-				if describe(kept.catalog) != describe(fresh.catalog) {
+				if len(w.takenDown) == 0 && describe(kept.catalog) != describe(fresh.catalog) { // which may know what one held
 					t.Fatalf("seed %d: the catalog is%s\nand a survey finds%s\nin%s", seed, describe(kept.catalog), describe(fresh.catalog), w.show(object.ID{}, head))
 				}
 			}

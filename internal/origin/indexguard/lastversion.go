@@ -46,7 +46,7 @@ func (c *check) recallList(earlier *index, last *lastVersion) error {
 	}
 	for _, pool := range known.Pools {
 		if err == nil && !last.hasPool {
-			last.hasPool, err = c.previous.hasPool(earlier.Bases, pool)
+			last.hasPool, err = c.previous.hasPool(earlier, pool)
 		}
 	}
 	if err != nil || !known.HasOtherSums || earlier.Bases[0] != c.index.Bases[0] {
@@ -82,13 +82,12 @@ func (c *check) hasNoPool(list *indexfile.List, last lastVersion) (bool, error) 
 			continue
 		}
 		for _, f := range trees {
-			if found, err := f.hasPool(c.index.Bases, pool); found || err != nil {
+			if found, err := f.hasPool(c.index, pool); found || err != nil {
 				return false, err
 			}
 		}
-		absent[pool] = len(absent) < maxPools
-		if !absent[pool] {
-			delete(absent, pool)
+		if len(absent) < maxPools {
+			absent[pool] = true
 		}
 	}
 	if first == "" {
@@ -102,10 +101,24 @@ func (c *check) hasNoPool(list *indexfile.List, last lastVersion) (bool, error) 
 	return true, err
 }
 
+// isBeside reports whether an [indexfile.Pool] is that of names with no folder.
+func isBeside(pool string) bool { return pool == "." || path.Base(pool) == ".." }
+
+// basesOf returns those in which a pool may lie. A file in some folder above a flat repository is no sign of its packages.
+func (i *index) basesOf(pool string) []string {
+	if !isBeside(pool) {
+		return i.Bases
+	}
+	if _, inDists := indexfile.ArchiveRoot(i.At); inDists {
+		return i.Bases[:min(len(i.Bases), 2)] // the archive, and its own folder
+	}
+	return i.Bases[:1]
+}
+
 // hasPool counts even an empty folder or a dangling symlink. Where packages would lie beside their index, it looks for any.
-func (f *finder) hasPool(bases []string, pool string) (bool, error) {
-	beside := pool == "." || path.Base(pool) == ".."
-	for _, base := range bases {
+func (f *finder) hasPool(i *index, pool string) (bool, error) {
+	beside := isBeside(pool)
+	for _, base := range i.basesOf(pool) {
 		dir, name := path.Join(base, pool), ""
 		if !beside {
 			dir, name = path.Dir(dir), path.Base(dir)

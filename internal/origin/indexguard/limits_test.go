@@ -163,3 +163,22 @@ func TestOneKeyCannotTakeWhatAnotherNeeds(t *testing.T) {
 		}
 	})
 }
+
+func TestATreeMayHaveOnlySoManyMarks(t *testing.T) {
+	m, guard := newMemory(), New("")
+	guard.catalogBytes = 200 << 10
+	entries := map[string]manifest.Entry{}
+	for i := range 100 { // few of either, but each list is in every archive
+		entries[fmt.Sprintf("dists/%d/source/Sources", i)] = m.file("")
+		entries[fmt.Sprintf("%d/dists", i)] = manifest.Entry{Kind: manifest.Symlink, Target: "../dists"}
+	}
+	large, admin := m.setAll(t, object.ID{}, entries), m.source()
+	if _, err := guard.Compare(t.Context(), m.source(), object.ID{}, large); !errors.Is(err, errTooManyMarks) {
+		t.Errorf("got %v", err)
+	}
+	admin.Unlimited = true
+	testrepo.Must(guard.Compare(t.Context(), admin, object.ID{}, large))
+	if err := m.check(t, guard, large, m.set(t, large, "dists/0/source/Sources", m.file("\n"))); err != nil {
+		t.Errorf("an update gave %v", err)
+	}
+}

@@ -50,7 +50,7 @@ func (f *finder) addIndex(m *mark, i *index) error {
 	known, found := f.knownSummary(i.content())
 	if !found && (i.file.Size <= f.quickFile || i.format == indexfile.Repomd) {
 		var err error
-		if known, err = f.summarize(f.ctx, i); err != nil && !isUnavailable(err) {
+		if known, err = f.readSummary(f.ctx, i, nil); err != nil && !isUnavailable(err) {
 			return err
 		}
 		found = err == nil && known != withdrawn
@@ -63,11 +63,17 @@ func (f *finder) addIndex(m *mark, i *index) error {
 		m.labels = append(m.labels, shelved.of(""))
 	}
 	base, err := baseOf(i, known, func(base, name string) (manifest.Item, error) { return f.findAndWatch(m, base, name) })
-	if base == "" {
-		base = i.Bases[0]
-	}
 	for _, folder := range known.folders() {
-		m.labels = append(m.labels, namesBeneath.of(within(path.Join(base, folder))))
+		bases := []string{base}
+		if base == "" {
+			bases = i.basesOf(folder)
+		}
+		for _, base := range bases {
+			m.labels = append(m.labels, namesBeneath.of(within(path.Join(base, folder))))
+		}
+	}
+	if i.format == indexfile.Release { // whose last version may be the other one beside it
+		m.labels = append(m.labels, namesBeneath.of(base))
 	}
 	if err == nil && i.format == indexfile.Repomd {
 		err = f.addPrimaries(m, i, known.Primaries)

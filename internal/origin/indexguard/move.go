@@ -6,31 +6,43 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// maxIndexes bounds a catalog to about 300 MB. An index counts once for each archive that it is in.
-const maxIndexes = 500_000
+const (
+	// maxCatalogBytes has room for about 500,000 indexes, or 1.5 million symlinks.
+	maxCatalogBytes = 400 << 20
+	// spareBytes lets the usual publishes go on in a tree that is at that limit.
+	spareBytes = 64 << 10
+)
 
-var errTooManyIndexes = Fault{Problem: "the tree would have over 500,000 package indexes", Advice: "delete some, or use another repository", Final: true}
+var errTooManyMarks = Fault{
+	Problem: "the tree would have so many symlinks and package indexes that each origin node needs over 400 MiB for them",
+	Advice:  "delete some, or give the nodes more memory and publish with the admin's key", Final: true,
+}
 
-// moveTo returns the view of another tree. It reads only what differs. It refuses to go past most indexes, unless that is 0.
+// moveTo returns the view of another tree. It reads only what differs. It refuses a catalog of more than most bytes, unless that is 0.
 func (v view) moveTo(ctx context.Context, root object.ID, most int) (view, changes, error) {
 	if root == v.root && !v.hasUnread() {
 		return v, changes{}, nil
 	}
 	m := v.newMove(root)
-	if m.most = most; root == v.root {
+	if root == v.root {
 		m.next.ownBytes = v.ownBytes
+	} else {
+		m.most = most
 	}
 	for c, err := range manifest.ParallelDiff(ctx, v.Nodes, v.root, root) {
 		if err != nil {
 			return view{}, changes{}, err
 		}
-		m.take(c)
+		if m.take(c); m.isPastLimit(0) {
+			return view{}, changes{}, errTooManyMarks
+		}
 	}
 	if err := m.run(ctx); err != nil {
 		return view{}, changes{}, err
@@ -58,6 +70,8 @@ type move struct {
 func (v view) newMove(root object.ID) *move {
 	return &move{spread: newSpread(v.catalog), next: view{v.Guard, v.Source, v.draft(root)}}
 }
+
+func (m *move) isPastLimit(more int) bool { return m.most > 0 && m.next.bytes+more > m.most }
 
 func isMarked(path string, e manifest.Entry) bool {
 	return e.Kind == manifest.Symlink || (e.Kind == manifest.File && indexfile.HasIndexName(path))
@@ -124,9 +138,14 @@ func (m *move) remake(ctx context.Context, paths pathSet, again func(*finder, *m
 	const batchSize = 4096
 	for batch := range slices.Chunk(slices.Collect(paths.all), batchSize) {
 		made, errs := make([]*mark, len(batch)), make([]error, len(batch))
+		var grown atomic.Int64
 		err := inParallel(ctx, m.next, len(batch), func(f *finder, i int) error {
-			if old := m.next.mark(batch[i]); old != nil {
-				made[i], errs[i] = again(f, old)
+			old := m.next.mark(batch[i])
+			if old == nil {
+				return nil
+			}
+			if made[i], errs[i] = again(f, old); made[i] != nil && m.isPastLimit(int(grown.Add(int64(made[i].bytes()-old.bytes())))) {
+				return errTooManyMarks
 			}
 			return nil
 		})
@@ -139,9 +158,6 @@ func (m *move) remake(ctx context.Context, paths pathSet, again func(*finder, *m
 			default:
 				err = cmp.Or(err, errs[i])
 			}
-		}
-		if m.most > 0 && m.next.indexes > m.most {
-			err = cmp.Or(err, error(errTooManyIndexes))
 		}
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package indexguard
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -41,11 +42,14 @@ func (v view) summarize(ctx context.Context, i *index) (*summary, error) {
 	if v.isWithdrawn(ctx, i.file) {
 		return withdrawn, nil
 	}
-	known, found := v.knownSummary(i.content())
-	if found {
+	if known, found := v.knownSummary(i.content()); found {
 		return known, nil
 	}
-	err := v.withList(ctx, i, nil, func(s *summary, _ *indexfile.List, _ *indexfile.Meter) error {
+	return v.readSummary(ctx, i, nil)
+}
+
+func (v view) readSummary(ctx context.Context, i *index, earlier []*index) (known *summary, _ error) {
+	err := v.withList(ctx, i, earlier, func(s *summary, _ *indexfile.List, _ *indexfile.Meter) error {
 		known = s
 		return nil
 	})
@@ -101,9 +105,11 @@ func (v view) read(ctx context.Context, i *index, earlier []*index, meter *index
 			break
 		}
 	}
-	forms, err := v.finder(ctx).formsOf(i)
-	if err != nil {
-		return nil, nil, err
+	var forms []*index
+	if i.file.Size > chunkedFile {
+		if forms, err = v.finder(ctx).formsOf(i); err != nil {
+			return nil, nil, err
+		}
 	}
 	file := v.open(ctx, i.file.Entry)
 	defer file.stop()
@@ -128,10 +134,10 @@ func (v view) keep(ctx context.Context, i *index, p parsed, meter *indexfile.Met
 		s = &summary{Recognized: s.Recognized, Problem: err.Error()}
 	}
 	s.Undecoded, s.Memory, s.list = p.undecoded, meter.Used(), listKey{p.Digest(), p.way, true}
-	if s.Problem == "" {
-		v.lists.add(s.list, p.List)
-	} else {
+	if s.Problem != "" {
 		s.Memory = 0
+	} else if meter.IsSlow() || p.Bytes() > 2*entryBytes { // the smallest are as soon read again
+		v.lists.add(s.list, p.List)
 	}
 	return v.remember(i.content(), *s, meter.IsSlow()), p.List, nil
 }
@@ -164,5 +170,16 @@ func (v view) readAhead(ctx context.Context, i *index, earlier []*index) error {
 	if _, found := v.knownSummary(i.content()); found {
 		return nil
 	}
-	return v.withList(ctx, i, earlier, func(*summary, *indexfile.List, *indexfile.Meter) error { return nil })
+	_, err := v.readSummary(ctx, i, earlier)
+	return err
+}
+
+// has reports whether the tree has an index that names the same files.
+func (v view) has(ctx context.Context, i *index) bool {
+	for path := range v.labelled(i.label()) {
+		if m := v.mark(path); slices.ContainsFunc(m.indexes, i.sameAs) && !v.isWithdrawn(ctx, m.end) {
+			return true
+		}
+	}
+	return false
 }

@@ -64,6 +64,8 @@ func (s *Step) checkReplacement(before, after *finder, m *mark, name string) err
 		return unreadable(name, is)
 	case was.isReadable() && was.Primaries.XML != "" && is.Primaries.XML == "":
 		return faultf("make it again", "%q would name no primary list of packages", name)
+	case next.format == indexfile.Conda && was.isReadable() && was.NamesID != is.NamesID:
+		return checkShards(before, after, name)
 	case was.Recognized || is.Recognized:
 		return checkSignature(before, after, next, old.end.Entry)
 	}
@@ -94,15 +96,37 @@ func (s *Step) unlessExempt(after *finder, name string, fault error) error {
 	return fault
 }
 
+// leftBehind returns the file at a path if both trees have the same, or else an absent entry.
+func leftBehind(before, after *finder, name string) (manifest.Item, error) {
+	was, oldErr := before.follow(name)
+	kept, newErr := after.find(name)
+	if err := cmp.Or(oldErr, newErr); err != nil || kept.Sum != was.Sum {
+		return manifest.Item{}, err
+	}
+	return kept, nil
+}
+
+// checkShards is for a conda index that names other packages than before. The list of its shards has their hashes, so it must change too.
+func checkShards(before, after *finder, index string) error {
+	name := indexfile.ShardsOf(index)
+	if name == "" {
+		return nil
+	}
+	kept, err := leftBehind(before, after, name)
+	if kept.Kind != manifest.File {
+		return err
+	}
+	return faultf("make it again, delete it", "%q would name other packages but %q would not, and some clients read only that", index, name)
+}
+
 // checkSignature needs no key.
 func checkSignature(before, after *finder, next *index, old manifest.Entry) error {
 	name := indexfile.SignatureOf(next.format, next.At)
 	if name == "" {
 		return nil
 	}
-	was, oldErr := before.follow(name)
-	kept, newErr := after.find(name)
-	if err := cmp.Or(oldErr, newErr); err != nil || kept.Kind != manifest.File || kept.Sum != was.Sum {
+	kept, err := leftBehind(before, after, name)
+	if kept.Kind != manifest.File {
 		return err
 	}
 	if after.maySign(kept.Entry, next.file.Entry) && !after.maySign(kept.Entry, old) { // a sound index is being put back

@@ -19,7 +19,7 @@ import (
 
 const (
 	// shelfFormat ends each file's name. It must change with what a parser makes of any file, and with what has a mark.
-	shelfFormat = ".1"
+	shelfFormat = ".2"
 	marksFile   = "marks" + shelfFormat
 	// maxShelfBytes has room for over a thousand of Debian's lists.
 	maxShelfBytes = 1 << 30
@@ -114,7 +114,7 @@ type savedMarks struct {
 	Paths []string
 }
 
-// tidy deletes the files that are not among some names, and have had their time.
+// tidy keeps or deletes some files by name, and deletes the others once they have had their time.
 func (s *shelf) tidy(keeps map[string]bool) error {
 	entries, err := os.ReadDir(s.dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -123,9 +123,9 @@ func (s *shelf) tidy(keeps map[string]bool) error {
 	var total int64
 	for _, entry := range entries {
 		info, statErr := entry.Info()
-		switch {
+		switch keep, isNamed := keeps[entry.Name()]; {
 		case statErr != nil: // it has been renamed
-		case keeps[entry.Name()] || time.Since(info.ModTime()) < shelfGrace:
+		case keep || (!isNamed && time.Since(info.ModTime()) < shelfGrace):
 			total += info.Size()
 		default:
 			err = errors.Join(err, os.Remove(filepath.Join(s.dir, entry.Name())))

@@ -61,7 +61,11 @@ func (g *Guard) Compare(ctx context.Context, source Source, before, after object
 
 // moveOn is moveTo for a tree that a request makes.
 func (v view) moveOn(ctx context.Context, root object.ID) (view, changes, error) {
-	to, changed, err := v.moveTo(ctx, root, max(maxIndexes, v.indexes))
+	most := max(v.catalogBytes, v.bytes+spareBytes)
+	if v.Unlimited {
+		most = 0
+	}
+	to, changed, err := v.moveTo(ctx, root, most)
 	if err == nil {
 		v.catalogs.add(root, to.catalog)
 	}
@@ -75,10 +79,11 @@ func (s *Step) Carry(ctx context.Context, before, after object.ID, names bool) (
 	if err != nil {
 		return nil, err
 	}
-	to, beside, err := s.after.moveOn(ctx, after)
+	to, beside, err := s.after.moveTo(ctx, after, 0)
 	if err != nil {
 		return nil, err
 	}
+	to.catalogs.add(after, to.catalog)
 	others = others.and(beside) // since the step's own symlinks may lead to them
 	next := &Step{Base: s.Base, Delayed: s.Delayed, before: from, after: to, excuses: s.excuses.copy()}
 

@@ -105,9 +105,8 @@ func encodeNames(names indexfile.Names) []byte {
 
 // remember keeps a new summary, and returns it as it is kept.
 func (g *Guard) remember(key content, s summary, isSlow bool) *summary {
-	if isSlow || len(s.names) > g.fewNames {
-		encoded := encodeNames(s.names)
-		s.NamesID = sha256.Sum256(encoded)
+	encoded := encodeNames(s.names)
+	if s.NamesID = sha256.Sum256(encoded); isSlow || len(s.names) > g.fewNames {
 		if s.isShelved = g.shelf.putSummary(key, &s, encoded) == nil; s.isShelved { // or else they stay in memory
 			g.filters.add(s.NamesID, newFilter(s.names))
 			s.names = nil
