@@ -60,7 +60,7 @@ func TestDnf4KeepsItsCachedIndexsVersionAfterAFailedRefresh(t *testing.T) {
 	s.sh("%s", m.update)
 	m.publish(s, 2)
 	s.write("tree/repo/repodata/repomd.xml", "spoilt")
-	s.publish()
+	s.publish("--allow-missing")
 	if out, err := s.try("%s --setopt skip_if_unavailable=0", m.update); err == nil {
 		t.Fatalf("the refresh succeeded:\n%s", out)
 	}

@@ -211,9 +211,9 @@ func (s *site) awaitLatest(addr string, version int) {
 
 // publish publishes the folder tree, as a machine other than the client's, and
 // waits until every living mirror is offered with that version.
-func (s *site) publish() {
+func (s *site) publish(flags ...string) {
 	s.t.Helper()
-	version := s.sh("slipway publish tree --state publisher --allow-mass-delete 2>/dev/null")
+	version := s.sh("slipway publish tree --state publisher --allow-mass-delete %s 2>/dev/null", strings.Join(flags, " "))
 	s.awaitFullList(version, "slipway pin --for urls --state publisher")
 }
 

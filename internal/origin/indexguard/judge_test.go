@@ -29,7 +29,7 @@ var (
 )
 
 // judgeAfresh remembers nothing, and looks at no difference: it surveys both trees, and judges every name of every index.
-func judgeAfresh(t *testing.T, m *memory, before, after object.ID) (dates string, _ error) {
+func judgeAfresh(t *testing.T, m *memory, before, after object.ID) (suites []string, _ error) {
 	g := New("")
 	s := &Step{excuses: new(excuses)}
 	s.before, s.after = testrepo.Must(g.survey(t.Context(), m.source(), before)), testrepo.Must(g.survey(t.Context(), m.source(), after))
@@ -45,13 +45,11 @@ func judgeAfresh(t *testing.T, m *memory, before, after object.ID) (dates string
 	return suitesOf(t, s), errors.Join(s.CheckNames(t.Context()), s.CheckReplacements(t.Context()))
 }
 
-func suitesOf(t *testing.T, s *Step) string {
-	var suites []string
+func suitesOf(t *testing.T, s *Step) (suites []string) {
 	for suite, err := range s.ChangedSuites(t.Context()) {
 		suites = append(suites, fmt.Sprint(testrepo.Must(suite, err).Folder, suite.Hidden))
 	}
-	slices.Sort(suites)
-	return strings.Join(suites, ", ")
+	return suites
 }
 
 // describe lists all that a catalog says, but where summaries are kept.
@@ -192,10 +190,11 @@ func isFault(t *testing.T, err error) bool {
 
 // restart returns a guard with the same shelf, some of whose files may have been lost or damaged.
 func (w world) restart(dir string) *Guard {
+	disk := rand.New(rand.NewPCG(w.Uint64(), 0)) // since the files depend on which checks a fault has stopped
 	for _, name := range testrepo.Must(filepath.Glob(dir + "/*")) {
-		if data := testrepo.Must(os.ReadFile(name)); w.IntN(4) == 0 {
-			data[w.IntN(len(data))]++
-			testrepo.Must(name, os.WriteFile(name, data[:len(data)-w.IntN(2)], 0o600))
+		if data := testrepo.Must(os.ReadFile(name)); disk.IntN(4) == 0 {
+			data[disk.IntN(len(data))]++
+			testrepo.Must(name, os.WriteFile(name, data[:len(data)-disk.IntN(2)], 0o600))
 		}
 	}
 	g := New(dir)
@@ -223,7 +222,8 @@ func TestTheGuardAgreesWithAJudgeThatHasNoCache(t *testing.T) {
 			if step != nil {
 				found = suitesOf(t, step)
 			}
-			if isFault(t, got) != isFault(t, want) || found != suites {
+			isMissed := func(suite string) bool { return !slices.Contains(found, suite) } // it may find more, by way of a tree between
+			if isFault(t, got) != isFault(t, want) || slices.ContainsFunc(suites, isMissed) {
 				t.Fatalf("seed %d, %s: got %v; want %v\nsuites: %s\nwanted: %s\nthe step:%s\nthe others:%s\nbefore:%s",
 					seed, how, got, want, found, suites, w.show(before, after), w.show(last, before), w.show(object.ID{}, before))
 			}
