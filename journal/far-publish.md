@@ -162,4 +162,4 @@ Each figure below is one run of 20, on four cores of a busy machine, two farms a
 ## Stages beside a paused node
 
 An addition to a stage still waits 4 s there, and that was left so. A plain publish may skip the wait because [what left-behind nodes acknowledge comes back](recovery-watch.md#the-returning-stage) after a recovery.
-They give back only versions. A revision of a stage would be lost with no word, and the recovered stage could land without it. So the wait can go only once revisions come back too. Builders wait side by side, so it costs a farm 4 s for each addition that one builder makes in turn.
+They give back only versions. A revision of a stage would be lost with no word, and the recovered stage could land without it. So the wait can go only once revisions come back too. Since 0.9.0 they do, and only `stage remove` still waits (`TestOnlyAChangeThatCouldComeBackSkipsTheWaitForASilentNode`). Builders wait side by side, so it costs a farm 4 s for each addition that one builder makes in turn.

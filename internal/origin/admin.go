@@ -68,7 +68,7 @@ func (s *adminService) execute(ctx context.Context, from control.Caller, need co
 }
 
 // addGrant serves [control.AddGrant] and [control.AddGrant2].
-func (s *adminService) addGrant(ctx context.Context, from control.Caller, g control.Grant) (control.None, error) {
+func (s *adminService) addGrant(ctx context.Context, from control.Caller, g control.NewGrant) (control.None, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrant); err != nil {
 		return control.None{}, err
 	}
@@ -77,7 +77,7 @@ func (s *adminService) addGrant(ctx context.Context, from control.Caller, g cont
 		return control.None{}, err
 	}
 	defer release()
-	return control.None{}, s.execute(ctx, from, control.MayGrant, state.Command{Grant: &g})
+	return control.None{}, s.execute(ctx, from, control.MayGrant, state.Command{Grant: &g.Grant, GrantSeen: g.Seen})
 }
 
 // revokeKey serves [control.RevokeKey]. The log's command has only the name.

@@ -138,6 +138,7 @@ func (s *publishService) newTicket(ctx context.Context, from control.Caller, gra
 	ticket.Version = current.Head().Version
 	ticket.Root = current.Head().Note
 	ticket.StageMarks, ticket.Job = current.StageMarks, current.SharedName(from.Identity, opening.Name, nil)
+	ticket.Lapses = current.Lapses
 	ticket.KeySeq = current.Chain().Seq()
 	refusal := current.MayPublish(from.Identity)
 	s.replica.mu.RUnlock()

@@ -48,7 +48,9 @@ func (n *node) routes() http.Handler {
 	control.WantsLate.Handle(mux, n.registrar.late.serveWanted)
 	control.HandleLate(mux, n.registrar.late.receive)
 
-	control.AddGrant.Handle(mux, n.admin.addGrant)
+	control.AddGrant.Handle(mux, func(ctx context.Context, from control.Caller, g control.Grant) (control.None, error) {
+		return n.admin.addGrant(ctx, from, control.NewGrant{Grant: g})
+	})
 	control.AddGrant2.Handle(mux, n.admin.addGrant)
 	control.ReadExpired.Handle(mux, n.admin.readExpired)
 	handleCommand(n.admin, mux, control.Revoke, func(name string) state.Command { return state.Command{Revoke: name} })

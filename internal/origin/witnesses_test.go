@@ -39,15 +39,18 @@ func checkInWith(mirrors []standIn, duration time.Duration) {
 
 func TestOnlyAChangeThatCouldComeBackSkipsTheWaitForASilentNode(t *testing.T) {
 	for _, test := range []struct {
-		mirrors int
-		absence time.Duration
-		stage   string
-		waits   bool
+		mirrors  int
+		absence  time.Duration
+		stage    string
+		takesOut bool
+		waits    bool
 	}{
-		{0, 50 * time.Second, "", false},
-		{0, 70 * time.Second, "", true},
-		{1, 5 * time.Minute, "", false},
-		{1, 50 * time.Second, "s", true},
+		{0, 50 * time.Second, "", false, false},
+		{0, 70 * time.Second, "", false, true},
+		{1, 5 * time.Minute, "", false, false},
+		{1, 50 * time.Second, "s", false, false},
+		{0, 70 * time.Second, "s", false, true},
+		{1, 50 * time.Second, "s", true, true},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			simulate(t, 3, func(t *testing.T, c *cluster) {
@@ -59,7 +62,7 @@ func TestOnlyAChangeThatCouldComeBackSkipsTheWaitForASilentNode(t *testing.T) {
 				client := c.Client(c.AdminKey)
 				begin(t, client) // which finds the leader
 				began := time.Now()
-				testrepo.Must(change{Request: request{Stage: test.stage}, Files: files{"g": "two"}}.Send(t.Context(), client))
+				testrepo.Must(change{Request: request{Stage: test.stage, Intent: &control.Intent{TakesOut: test.takesOut}}, Files: files{"g": "two"}}.Send(t.Context(), client))
 				if took := time.Since(began); (took > time.Second) != test.waits {
 					t.Errorf("it took %v", took)
 				}

@@ -74,10 +74,7 @@ func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {
 			ended = []string{replaced}
 		}
 	}
-	return a.noteRevoking(ended, func() error {
-		_, err := control.AddGrant2.Do(ctx, a.origin, grant)
-		return err
-	})
+	return a.noteRevoking(ended, func() error { return a.origin.AddGrant(ctx, grant) })
 }
 
 // GrantAgain finishes a grant with no limits that was interrupted after its file was

@@ -70,6 +70,8 @@ type Command struct {
 	MissedIDs map[string]uint64 `json:"missed_ids,omitempty"`
 	// Second needs [Version9].
 	Second *Second `json:"second,omitempty"`
+	// GrantSeen goes with Grant, and is as in [control.NewGrant].
+	GrantSeen *uint64 `json:"grant_seen,omitempty"`
 	// DropCheck goes with Drop, and counts from [Version9].
 	DropCheck *DropCheck `json:"drop_check,omitempty"`
 

@@ -25,6 +25,7 @@ func (s *State) lapseKeys(c Command, due []checkpoint.KeyHash) {
 	if !s.AtVersion8() {
 		return
 	}
+	known := len(s.Lapsed)
 	for _, key := range due {
 		for _, g := range s.findHashed(key) {
 			s.lapse(g)
@@ -33,9 +34,17 @@ func (s *State) lapseKeys(c Command, due []checkpoint.KeyHash) {
 	if c.Raise != 0 || c.Recover != nil || c.LateGrant != nil {
 		s.lapseStrays(c.Time)
 	}
+	if s.AtVersion9() {
+		s.Lapses += uint64(len(s.Lapsed) - known)
+	}
 	if len(s.Lapsed) >= s.Held+keptLapsed+forgetEvery || (s.Held > 0 && (len(s.unsigned.endings) > 0 || c.Recover != nil)) {
 		s.forgetLapsed()
 	}
+}
+
+// mayHaveForgotten reports whether a key could have been granted, lapsed and been forgotten since Lapses had a value.
+func (s *State) mayHaveForgotten(since *uint64) bool {
+	return since != nil && s.Lapses >= *since+keptLapsed
 }
 
 // lapse also drops a key's prefixes, which are of no more use.

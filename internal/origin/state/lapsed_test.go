@@ -222,3 +222,17 @@ func TestOnePublishersJobsHaveBoundedRoom(t *testing.T) {
 	f.must(Command{Time: noon.Add(time.Minute)})
 	check(t, apply("last"))
 }
+
+func TestADelayedGrantRevivesNoKeyThatHasBeenForgotten(t *testing.T) {
+	f := newFixture(t)
+	key, delayed := granting(admin, "job", 60)
+	delayed.GrantSeen = new(f.Lapses)
+	f.must(delayed)
+	f.must(delayed)
+	f.expireMany(admin, "other")
+	f.expireMany(admin, "later")
+	f.fails(delayed, control.ErrHeadMoved)
+	if f.remembers(key) {
+		t.Error("the key is back")
+	}
+}

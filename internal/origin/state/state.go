@@ -13,6 +13,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -45,6 +46,8 @@ type stored struct {
 	Late     late               `json:"late,omitzero"`
 	Staged   Stages             `json:"stages,omitzero"`
 	LostIDs  lostIDs            `json:"lost_ids,omitzero"`
+	// Lapses counts the keys that have lapsed, from [Version9] on.
+	Lapses uint64 `json:"lapses,omitempty"`
 	// StageMarks counts the commands that have opened or closed a stage's name, from [Version9] on.
 	StageMarks uint64 `json:"stage_marks,omitempty"`
 	// LeftBehind are the nodes that recoveries have replaced, and Returns what they and mirrors have given back, oldest first.
@@ -159,6 +162,8 @@ func (s *State) execute(c Command) Result {
 		s.tick(*c.Tick)
 	case c.Found != "":
 		err = s.found(c.Found)
+	case c.Grant != nil && s.mayHaveForgotten(c.GrantSeen):
+		err = fail.As(control.ErrHeadMoved, "many keys have expired since this one was asked for")
 	case c.Grant != nil && c.By.Role == credential.Publisher && s.AtVersion8():
 		err = s.grantJob(c.By, *c.Grant, c.Time.Add(c.Slack))
 	case c.Grant != nil:

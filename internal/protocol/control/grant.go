@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"strings"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 
 const (
 	// AddGrant2 is the same as [AddGrant], but no release that has it would pass over a key's limits.
-	AddGrant2 Call[Grant, None] = "/v1/grant2"
+	AddGrant2 Call[NewGrant, None] = "/v1/grant2"
 	// ReadExpired gives a name's keys that have expired, and have not been revoked.
 	ReadExpired Call[string, []string] = "/v1/grants/expired"
 )
@@ -29,6 +30,29 @@ type Grant struct {
 	// Cache says that a cache last checked in with this mirror's key, and Unlisted that it is to get no readers or followers. The origin sets them.
 	Cache    bool `json:"cache,omitempty"`
 	Unlisted bool `json:"unlisted,omitempty"`
+}
+
+// A NewGrant asks for one.
+type NewGrant struct {
+	Grant
+	// Seen, if set, is a ticket's Lapses. A delayed copy of the call then revives no key that has expired and been forgotten.
+	Seen *uint64 `json:"seen,omitempty"`
+}
+
+// AddGrant makes such a call.
+func (c *Client) AddGrant(ctx context.Context, g Grant) error {
+	call := func(ticket *Ticket) error {
+		request := NewGrant{Grant: g}
+		if ticket != nil {
+			request.Seen = &ticket.Lapses
+		}
+		_, err := AddGrant2.Do(ctx, c, request)
+		return err
+	}
+	if g.TTL == 0 { // so it is never forgotten
+		return call(nil)
+	}
+	return c.withTicket(ctx, call)
 }
 
 // Lifetime is TTL as a duration.

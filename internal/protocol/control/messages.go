@@ -74,6 +74,8 @@ type Ticket struct {
 	Named *Outcome `json:"named,omitempty"`
 	// Alone says that the origin knows of no other node, present or past, and of no recovery.
 	Alone bool `json:"alone,omitempty"`
+	// Lapses counts the keys whose time has run out.
+	Lapses uint64 `json:"lapses,omitempty"`
 	// StageMarks counts the calls that have opened or closed a stage's name.
 	StageMarks uint64 `json:"stage_marks,omitempty"`
 	// Job, if the opening has a name, is the same for all jobs' keys under which the request would be known again.

@@ -139,7 +139,7 @@ func (c *Client) Publish(ctx context.Context, request Request, changes iter.Seq2
 		reply = receiveChanges(&outcome, request.Effects)
 	}
 	heeded := heedUnexcused
-	if request.Stage != "" && !request.DryRun {
+	if request.Intent != nil && request.Intent.TakesOut { // the recovered stage could land the file before this came back
 		heeded = heedAll
 	}
 	var last *attempt

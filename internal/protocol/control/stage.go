@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -103,18 +102,13 @@ type StageMark struct {
 
 // MarkStage makes an [OpenStage] call that undoes no later one.
 func (c *Client) MarkStage(ctx context.Context, mark StageMark) error {
-	for {
-		ticket, err := c.BeginNamed(ctx, "")
-		if errors.Is(err, fail.ErrUnavailable) {
-			return err
-		}
-		if mark.Seen = nil; err == nil { // an origin that has stopped publishing gives no ticket, but still takes marks
+	return c.withTicket(ctx, func(ticket *Ticket) error {
+		if mark.Seen = nil; ticket != nil {
 			mark.Seen = &ticket.StageMarks
 		}
-		if _, err := OpenStage.Do(ctx, c, mark); !errors.Is(err, ErrHeadMoved) {
-			return err
-		}
-	}
+		_, err := OpenStage.Do(ctx, c, mark)
+		return err
+	})
 }
 
 // A publisher's calls for stages. Adding to one and landing one are publishes.

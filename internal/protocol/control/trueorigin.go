@@ -73,7 +73,7 @@ type heed func(*Doubt) *Doubt
 
 func heedAll(doubt *Doubt) *Doubt { return doubt }
 
-// heedUnexcused is for a call that makes a version, since a recovered origin gets that back from the nodes that it left behind.
+// heedUnexcused is for a call that makes a version or a revision, since a recovered origin gets that back from the nodes that it left behind.
 func heedUnexcused(doubt *Doubt) *Doubt {
 	if doubt != nil && doubt.Excused {
 		return nil
