@@ -10,7 +10,8 @@ Five of 0.8.0's losses came from a command that was run again and taken for a ne
 | Save the version before sending, and use it on a rerun | Built first. A tester interrupted a takedown, and days later meant a new file by the same command. |
 | **Save it, and refuse if the path has changed since** | Chosen, by path, stage and reason. Neither guess is safe. |
 | Search the audit log for an order on that path | Reads the whole log before an urgent command, and misses a symlink that was moved to the mended file. |
-| **Look the path up in the retained versions** | Chosen, for a rerun on another machine. It lasts as long as the retention. |
+| **Look the path up in the retained versions** | Chosen, for a rerun on another machine. A tester then got past it with a file that no version had. |
+| **Keep each order's path in the state** | Added for that. The versions still guard older orders, and a moved symlink. |
 
 ## Jobs' ids
 

@@ -99,6 +99,9 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 		if result, decided := p.earlierResult(ctx); decided {
 			return result
 		}
+		if err := p.refuseRevertedJob(ctx); err != nil {
+			return state.Result{Err: err}
+		}
 	}
 	if p.Stage != "" {
 		return p.addToStage(ctx)

@@ -84,41 +84,6 @@ func (p *publication) takeDigest(ctx context.Context) error {
 	return nil
 }
 
-// takeSharedName works out what a job's request is known by under another key. That leaves out its files' bytes, and
-// the paths that have a hash in their names, since a job that is run again may make others. The changes have been received.
-func (p *publication) takeSharedName(ctx context.Context) error {
-	if p.by.Maker == "" || p.Name == "" {
-		return nil
-	}
-	paths := sha256.New()
-	fmt.Fprintf(paths, "%q %q %q %q %q\n", p.Scope, p.Stage, p.FromStage.Name, p.Undoes, p.UndoesIn)
-	if p.hasCopies() {
-		fmt.Fprint(paths, p.Intent.Copies.Digest())
-	}
-	if p.Undoes == "" { // or else its changes depend on the head
-		plain, hashed := false, sha256.New()
-		for c, err := range p.changes(ctx) {
-			if err != nil || !commit.MayRead(p.grant, c) { // which is refused, and must learn nothing of other jobs
-				return err
-			}
-			if c.New.Kind == manifest.Dir {
-				continue
-			}
-			if control.NamedByHash(c.Path) {
-				fmt.Fprintf(hashed, "%q", c.Path)
-				continue
-			}
-			fmt.Fprintf(paths, "%q", c.Path)
-			plain = true
-		}
-		if !plain {
-			paths.Write(hashed.Sum(nil))
-		}
-	}
-	p.shared = view(p.replica, func(s *state.State) string { return s.SharedName(p.by, p.Name, paths.Sum(nil)) })
-	return nil
-}
-
 // findReverted tells of the last request that asked for the same, and made a version.
 func (p *publication) findReverted() state.Reverted {
 	return view(p.replica, func(s *state.State) state.Reverted {
@@ -182,24 +147,6 @@ func (p *publication) answerRepeat(ctx context.Context, body io.Reader, earlier 
 		return state.Result{Err: control.Decided{Err: control.Rebuilt(p.Name, earlier.Outcome)}}
 	}
 	return earlier
-}
-
-// second gives a job's key the request that an earlier run made under another.
-func (p *publication) second(ctx context.Context, earlier control.Outcome) error {
-	if p.shared == "" { // its own name has answered it
-		if err := p.takeSharedName(ctx); err != nil {
-			return err
-		}
-	}
-	request := state.Second{ID: p.ID, Name: p.Name, Shared: p.shared}
-	if p.shared == "" || p.DryRun || !view(p.replica, func(s *state.State) bool { return s.NeedsSecond(p.by, request, earlier) }) {
-		return nil
-	}
-	err := p.gateway.propose(state.Command{By: p.by, Second: &request}).Err
-	if errors.Is(err, state.ErrStale) {
-		return &control.RetryError{Reason: "the job's earlier revision has just been dropped"}
-	}
-	return err
 }
 
 // checkRepeat reports whether an earlier request has saved all that this one asks for. It refuses plainly another change.

@@ -126,6 +126,10 @@ func TestAJobIsKnownAgainByItsIDAndItsPaths(t *testing.T) {
 					t.Errorf("%s got version %d, and would revert %d", rerun.job, again.Version, own)
 				}
 			}
+			key := t.TempDir() + "/key"
+			check(t, maker.Grant(t.Context(), credential.Publisher, arch+"-4", admin.Limits{TTL: new(time.Minute)}, key))
+			_, err := change{Request: request{Name: "build-7"}, Files: files{path: "rebuilt", "pool/a-new.log": "log"}}.Send(t.Context(), c.Client(key))
+			wantRefusal(t, err, "which was reverted")
 		}
 	})
 }

@@ -38,7 +38,7 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 		err = s.refuseChanged(ctx, request, file)
 	}
 	if err == nil && request.Newest {
-		err = s.refuseMended(ctx, request, file)
+		err = s.refuseMended(ctx, request, path, file)
 	}
 	if err != nil {
 		return trust.Order{}, err

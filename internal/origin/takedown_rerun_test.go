@@ -80,3 +80,16 @@ func TestAnOrderIsSignedByItsID(t *testing.T) {
 		wantError(t, err, fail.ErrConflict)
 	})
 }
+
+func TestATakedownThatIsRunAgainSparesAFileThatWasStagedAnew(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client, asked := c.Client(c.AdminKey), control.Takedown{Path: "pkg", Reason: "backdoor", Stage: control.StageRevision{Name: "s"}}
+		c.Publish(files{"first": "version"})
+		at := stageFiles(t, client, "s", files{"pkg": "bad"})
+		testrepo.Must(c.Admin.TakeDown(t.Context(), asked))
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: at.Revision}))
+		stageFiles(t, client, "s", files{"pkg": "mended"})
+		_, err := c.Admin.TakeDown(t.Context(), asked)
+		wantError(t, err, fail.ErrConflict)
+	})
+}

@@ -67,7 +67,7 @@ func (s *adminService) refuseChanged(ctx context.Context, request control.Takedo
 
 // refuseMended refuses a bare path whose file has replaced one that is taken down. Erasing can't be undone,
 // and that is just what a command finds when it is run again after the file was mended.
-func (s *adminService) refuseMended(ctx context.Context, request control.Takedown, file manifest.Entry) error {
+func (s *adminService) refuseMended(ctx context.Context, request control.Takedown, resolved string, file manifest.Entry) error {
 	orders := s.replica.takedowns()
 	if orders.Check(file.Sum) != nil {
 		return nil
@@ -89,14 +89,14 @@ func (s *adminService) refuseMended(ctx context.Context, request control.Takedow
 		return fail.As(fail.ErrConflict, "conflict: nothing was taken down, because takedown %d is in force against what %q had earlier, "+
 			"and it may have a mended file now; to take that down too, give %s", inForce[earlier], request.Path, request.Flag())
 	}
-	if request.Stage.Name != "" {
-		found, release, err := s.replica.acquireStage(request.Stage)
-		if err != nil {
-			return err
-		}
-		defer release()
-		return s.publishes.stageObjects().EachFileAt(ctx, found, string(request.Path), refuseAny)
+	given := view(s.replica, func(current *state.State) object.ID {
+		order, _ := current.OrderFor(control.Path(resolved))
+		return order.File
+	})
+	if err := refuseAny(given); err != nil || request.Stage.Name != "" {
+		return err
 	}
+	// These are for a symlink that has been moved, and for the orders of earlier releases.
 	for _, root := range slices.Backward(view(s.replica, (*state.State).Roots)) {
 		if root.Stamp > lastStamp {
 			continue

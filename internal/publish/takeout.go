@@ -41,14 +41,16 @@ func (p *Publisher) TakeOut(ctx context.Context, paths []string) error {
 	p.Request.Overwrite, p.Request.AllowMassDelete = true, true
 	return p.run(ctx, source{read: func(_ context.Context, d *draft) error {
 		d.request.Intent.Delete, d.request.Intent.TakesOut = named, true // the stage may land meanwhile
+		d.request.Intent.UndoesDeletions = out.undoesDeletions
 		return addAll(d.edits, "", out.deletions.Changes(""))
 	}}, noOutbox{})
 }
 
 // A takeOut has a deletion for each of the stage's changes that is to go. One for a whole folder would have the origin read the head's files in it.
 type takeOut struct {
-	held      map[string]bool // by each path that was asked for
-	deletions *workcopy.Edits
+	held            map[string]bool // by each path that was asked for
+	deletions       *workcopy.Edits
+	undoesDeletions bool
 }
 
 func newTakeOut(paths []string, into *workcopy.Edits) *takeOut {
@@ -78,18 +80,29 @@ func (t *takeOut) gather(staged changes) error {
 			}
 			continue
 		}
-		for _, out := range append(above, c) {
-			if out.Path != c.Path && out.New.Kind != manifest.Absent {
-				return fail.As(fail.ErrConflict, "nothing was taken out, because the stage puts a %s in place of the folder %q; take that out instead", out.New.Kind, out.Path)
-			}
-			if out.New.Kind != manifest.Absent {
-				out.Old = out.New
-			}
-			if err := t.deletions.Add(manifest.Change{Path: out.Path, Old: out.Old}); err != nil {
+		out := manifest.Change{Path: c.Path, Old: c.New}
+		if c.New.Kind == manifest.Absent {
+			if err := t.putBack(above); err != nil {
 				return err
 			}
+			out.Old, above, t.undoesDeletions = c.Old, nil, true
 		}
-		above = nil
+		if err := t.deletions.Add(out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// putBack stages folders again. To take their deletions out would take out all that the stage has added to them since.
+func (t *takeOut) putBack(folders []manifest.Change) error {
+	for _, c := range folders {
+		if c.New.Kind != manifest.Absent {
+			return fail.As(fail.ErrConflict, "nothing was taken out, because the stage puts a %s in place of the folder %q; take that out instead", c.New.Kind, c.Path)
+		}
+		if err := t.deletions.Add(manifest.Change{Path: c.Path, New: manifest.Entry{Kind: manifest.Dir}}); err != nil {
+			return err
+		}
 	}
 	return nil
 }

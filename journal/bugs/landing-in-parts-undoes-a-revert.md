@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestLandingsIDsAndEmbargoesAgainstAModel`, which fails on 0.8.0.
 
-**Cost.** After a partial landing or a drop, a landing keeps a hash of each path that has changed since its first revision, at about 50 bytes.
+**Cost.** After a partial landing or a drop, a landing keeps a hash of each path that has changed since its first revision, at about 50 bytes. A tester timed 0.5 to 0.7 s for such a landing after a version of 300,000 paths, against 0.05.

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A take-out was a deletion from the preview, which has nothing at such a path.
 
-**Fix.** A take-out may now go from nothing to nothing. It also takes out the deletion of each folder above. A file beneath one that the stage replaces by a file can't be taken out alone.
+**Fix.** A take-out may now go from nothing to nothing. Each deleted folder above it is staged again. A file beneath one that the stage replaces by a file can't be taken out alone.
 
 **Test.** `staged_take_out_deletion.txt`, which fails on 0.8.0, and both models.
 
-**Cost.** A leader on 0.8.0 passes over such a take-out.
+**Cost.** A field of the intent, so that a leader on 0.8.0 refuses such a take-out.

@@ -168,22 +168,6 @@ func (o Objects) PathOf(ctx context.Context, found state.Stage, file object.ID) 
 	return path
 }
 
-// EachFileAt visits the SHA-256 of whatever each revision of a stage has brought to a path.
-func (o Objects) EachFileAt(ctx context.Context, found state.Stage, path string, visit func(object.ID) error) error {
-	for _, revision := range found.Revisions {
-		err := o.steps(ctx, found.Tree, revision.Number, func(s step) error {
-			if s.Path != path {
-				return nil
-			}
-			return visit(s.New.Sum)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // writeFacts also tells the preview of each step, and reports whether one may take a file out.
 func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Writer) (mayTakeOut bool, err error) {
 	if e.expected, err = e.rightlyExpected(ctx, nodes); err != nil {

@@ -71,7 +71,7 @@ func (q *requests) retire(r *decision) {
 		delete(q.byDigest, r.Name)
 		return
 	}
-	r.ID, r.Reverted = "", nil
+	r.ID, r.Job, r.Reverted = "", "", nil
 	q.enqueue(r)
 }
 

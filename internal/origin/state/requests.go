@@ -48,7 +48,9 @@ type decision struct {
 	ID   string `json:"id,omitempty"`   // a digest; only of the latest
 	Name string `json:"name,omitempty"` // a digest; only of requests that landed, or may have
 	// Digest is as from [State.RequestDigests], for one that landed, from [Version7] on.
-	Digest   string           `json:"digest,omitempty"`
+	Digest string `json:"digest,omitempty"`
+	// Job is the same for all of a maker's jobs that have one name for their requests. It is only of the latest.
+	Job      string           `json:"job,omitempty"`
 	Reverted []control.Path   `json:"reverted_in,omitempty"`
 	Version  uint64           `json:"v,omitempty"`
 	Made     bool             `json:"made,omitempty"`
@@ -163,6 +165,7 @@ func (s *State) noteLanded(by credential.Identity, id, name string, r decision, 
 		own = keys[0]
 		if len(keys) > 1 && s.AtVersion9() {
 			s.Requests.addNamed(r, digest(by.Name, "job", id), keys[1])
+			r.Job = s.SharedName(by, name, nil)
 		}
 	}
 	s.Requests.addNamed(r, digest(by.Name, "id", id), own)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // A job that has lost its state folder, and has no name, is known only by the digest of what it asks for.
@@ -63,4 +64,15 @@ func (s *State) FindReverted(digest string) Reverted {
 		}
 	}
 	return Reverted{}
+}
+
+// RevertedJobs returns the reverted versions that a maker's jobs have made under a name.
+func (s *State) RevertedJobs(by credential.Identity, name string) (versions []uint64) {
+	job := s.SharedName(by, name, nil)
+	for _, r := range s.Requests.Decisions {
+		if len(r.Reverted) > 0 && r.Job == job && !slices.Contains(versions, r.madeVersion()) {
+			versions = append(versions, r.madeVersion())
+		}
+	}
+	return versions
 }

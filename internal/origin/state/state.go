@@ -47,7 +47,8 @@ type stored struct {
 	Staged   Stages             `json:"stages,omitzero"`
 	LostIDs  lostIDs            `json:"lost_ids,omitzero"`
 	// Lapses counts the keys that have lapsed, from [Version9] on.
-	Lapses uint64 `json:"lapses,omitempty"`
+	Lapses       uint64        `json:"lapses,omitempty"`
+	OrderedPaths []orderedPath `json:"ordered_paths,omitempty"`
 	// StageMarks counts the commands that have opened or closed a stage's name, from [Version9] on.
 	StageMarks uint64 `json:"stage_marks,omitempty"`
 	// LeftBehind are the nodes that recoveries have replaced, and Returns what they and mirrors have given back, oldest first.

@@ -45,6 +45,7 @@ func (s *State) takeDown(by credential.Identity, t Takedown) error {
 		return err
 	}
 	s.noteWarrant(t.Warrant)
+	s.noteOrderedPath(t)
 	if t.Late != nil {
 		s.Late.Orders = append(s.Late.Orders, *t.Late)
 	}

@@ -45,6 +45,8 @@ type Intent struct {
 	OverwriteStaged bool `json:"overwrite_staged,omitempty"`
 	// TakesOut says that the deletions are only for what the request's stage has, and never for the head.
 	TakesOut bool `json:"takes_out,omitempty"`
+	// UndoesDeletions says that some of those are for staged deletions. Release 0.8.0 would pass over them, and so must refuse the request.
+	UndoesDeletions bool `json:"undoes_deletions,omitempty"`
 	// SpreadOnly says that the request's stage is not meant to land, and so needs nothing that the head has already.
 	SpreadOnly bool `json:"spread_only,omitempty"`
 }

@@ -1,0 +1,15 @@
+# A rerun with one other file name undoes a revert
+
+State: fixed
+
+**Found by** a model that tested this release's fixes.
+
+**How it showed.** A job published a package and a log whose name has the time. Its rerun, under a new key with the same id, brought the reverted package back.
+
+**Cause.** [A job is known again](../reruns.md) by all of its paths.
+
+**Fix.** A job that isn't known again may not bring back a file of a version which its maker's jobs made under that id, and which was reverted.
+
+**Test.** `TestAJobIsKnownAgainByItsIDAndItsPaths`. The case failed before, and passes.
+
+**Cost.** It lasts for 20,000 requests. Such a rerun that only replaces files still lands, since a sibling that shares an index looks the same.
