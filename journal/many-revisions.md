@@ -55,3 +55,6 @@ Between 70,000 and 80,000 the live heap was 356 MB. Every root is [still in each
 
 The preview is made again after a change of leader, in the background. It is also made again, while additions wait, if a fix deletes a folder that the stage names, or changes a file that the stage has with the head's own bytes.
 A fix that makes such a folder no longer has that effect, unless the stage's is empty: the next addition took 0.09 s at 199,000 revisions.
+
+Whatever reads every revision, such as `stage show`, `stage remove` or a landing, still does so; there is no index by path. Most of its garbage was two 4 kB buffers and two coroutines for each revision.
+Without those, `BenchmarkAddingUp50000Revisions` allocates 121 MB and not 565, and took 0.72, 0.52 and 0.58 s against 1.16, 1.04 and 0.63, in alternating runs on a busy machine. The stage at the limit was not timed again.

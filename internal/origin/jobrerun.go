@@ -92,7 +92,7 @@ func (p *publication) refuseRevertedJob(ctx context.Context) error {
 	return nil
 }
 
-// broughtBack returns one of a version's paths that the head lacks and the request adds, or "".
+// broughtBack returns one of a version's paths that the request adds again, or gives that version's file again, or "".
 func (p *publication) broughtBack(ctx context.Context, version uint64) (string, error) {
 	defer p.activity.begin()()
 	made, err := p.findRecorded(ctx, version)
@@ -104,6 +104,8 @@ func (p *publication) broughtBack(ctx context.Context, version uint64) (string, 
 		return "", err
 	}
 	head := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: root.Tree}
+	reverted, _ := p.acquire(ctx, version) // or it has expired
+	then := manifest.Tree{Nodes: head.Nodes, Root: reverted.Tree}
 	next, stop := iter.Pull2(made.AllPaths)
 	defer stop()
 	path, pathErr, more := next()
@@ -117,7 +119,9 @@ func (p *publication) broughtBack(ctx context.Context, version uint64) (string, 
 		if string(path) != c.Path || c.New.Kind == manifest.Absent || c.New.Kind == manifest.Dir {
 			continue
 		}
-		if held, err := head.Find(ctx, c.Path); err != nil || held.Kind == manifest.Absent {
+		held, heldErr := head.Find(ctx, c.Path)
+		was, wasErr := then.Find(ctx, c.Path)
+		if err := cmp.Or(heldErr, wasErr); err != nil || held.Kind == manifest.Absent || (was.Same(c.New) && !held.Same(c.New)) {
 			return c.Path, err
 		}
 	}

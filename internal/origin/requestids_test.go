@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -131,5 +132,26 @@ func TestAJobIsKnownAgainByItsIDAndItsPaths(t *testing.T) {
 			_, err := change{Request: request{Name: "build-7"}, Files: files{path: "rebuilt", "pool/a-new.log": "log"}}.Send(t.Context(), c.Client(key))
 			wantRefusal(t, err, "which was reverted")
 		}
+	})
+}
+
+func TestKnownARerunWithOtherPathsAndBytesReplacesNoRevertedFile(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"app": "good"})
+		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+		defer maker.Close()
+		run := func(job, content string) (control.Outcome, error) {
+			key := t.TempDir() + "/key"
+			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
+			return change{Request: request{Name: "build-7", Overwrite: true}, Files: files{"app": content, job + ".log": "log"}}.Send(t.Context(), c.Client(key))
+		}
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "bad")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		_, err := run("second", "bad")
+		wantRefusal(t, err, "which was reverted")
+		var fault error
+		if outcome, err := run("third", "bad, rebuilt"); err == nil {
+			fault = fmt.Errorf("it made version %d", outcome.Version)
+		}
+		testbug.Known(t, "rerun-with-other-paths-and-bytes-replaces-a-reverted-file", fault)
 	})
 }

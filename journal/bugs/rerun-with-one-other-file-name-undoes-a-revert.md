@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestAJobIsKnownAgainByItsIDAndItsPaths`. The case failed before, and passes.
 
-**Cost.** It lasts for 20,000 requests. Such a rerun that only replaces files still lands, since a sibling that shares an index looks the same.
+**Cost.** It lasts for 20,000 requests. One that only replaces files, by other bytes, [still lands](rerun-with-other-paths-and-bytes-replaces-a-reverted-file.md).

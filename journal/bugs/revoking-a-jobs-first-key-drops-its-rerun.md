@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** A log entry for such a rerun.
 
-A rerun that asks for only a part of the first run's changes doesn't stand for it, since the rest may be a thief's. It still loses its part in such a drop.
+A rerun with other bytes doesn't stand for the revision, which may be a thief's. It exits 10, unless it has `--allow-rebuilt`.

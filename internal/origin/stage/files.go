@@ -2,9 +2,9 @@ package stage
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
-	"iter"
 	"sync"
 
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -30,31 +30,36 @@ func (o Objects) find(ctx context.Context, tree object.ID, folder string, revisi
 	return manifest.Tree{Nodes: o.nodes(), Root: tree}.Find(ctx, folder+"/"+nameOf(revision))
 }
 
-func (o Objects) open(ctx context.Context, file manifest.Entry) (_ *bufio.Reader, stop func()) {
-	next, stop := iter.Pull2(manifest.Chunks(ctx, o.nodes(), file, 0))
-	return bufio.NewReader(&fileReader{ctx: ctx, objects: o.Store, next: next}), stop
+// open allocates in proportion to the file, since a stage may have 400,000 small ones.
+func (o Objects) open(ctx context.Context, file manifest.Entry) *bufio.Reader {
+	r := &fileReader{ctx: ctx, objects: o.Store}
+	for chunk, err := range manifest.Chunks(ctx, o.nodes(), file, 0) {
+		if r.err = err; err == nil {
+			r.chunks = append(r.chunks, chunk)
+		}
+	}
+	return bufio.NewReaderSize(r, int(min(file.Size, 4<<10)))
 }
 
 // A fileReader reads a stored file's chunks in turn.
 type fileReader struct {
 	ctx     context.Context
 	objects object.Getter
-	next    func() (manifest.Chunk, error, bool)
+	chunks  []manifest.Chunk
+	err     error // that ended their list
 	unread  []byte
 }
 
 func (r *fileReader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
-		chunk, err, more := r.next()
-		if !more {
-			return 0, io.EOF
+		if len(r.chunks) == 0 {
+			return 0, cmp.Or(r.err, io.EOF)
 		}
-		if err != nil {
-			return 0, err
-		}
-		if r.unread, err = manifest.ReadChunk(r.ctx, r.objects, chunk); err != nil {
+		var err error
+		if r.unread, err = manifest.ReadChunk(r.ctx, r.objects, r.chunks[0]); err != nil {
 			return 0, commit.Damaged(err)
 		}
+		r.chunks = r.chunks[1:]
 	}
 	n := copy(p, r.unread)
 	r.unread = r.unread[n:]

@@ -153,9 +153,7 @@ func readEach[T any](ctx context.Context, l *landing, folder string, read func(*
 			if file.Size == 0 {
 				return true
 			}
-			in, stop := l.objects.open(ctx, file)
-			defer stop()
-			for record, err := range control.Stream(in, func(in *bufio.Reader) (T, error) { return read(in, revision) }) {
+			for record, err := range control.Stream(l.objects.open(ctx, file), func(in *bufio.Reader) (T, error) { return read(in, revision) }) {
 				if !yield(record, err) {
 					return false
 				}

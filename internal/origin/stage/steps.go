@@ -136,10 +136,7 @@ func (o Objects) steps(ctx context.Context, tree object.ID, revision uint64, eac
 	if err != nil {
 		return err
 	}
-	changes, stop := o.open(ctx, changesFile)
-	defer stop()
-	facts, stop := o.open(ctx, factsFile)
-	defer stop()
+	changes, facts := o.open(ctx, changesFile), o.open(ctx, factsFile)
 	for c, err := range control.Stream(changes, manifest.ReadChange) {
 		s := step{Change: c, published: c.Old}
 		if err == nil && factsFile.Kind == manifest.File {
