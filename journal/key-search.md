@@ -53,4 +53,14 @@ The last row is a miss. Each such package costs 4 ms of CPU, so all 24,000 of De
 
 **Wrong guess:** that the origin's commit would hide the difference. A tar is read twice, on one goroutine, and nothing else can start during the first pass.
 
-Since 0.7.0 [larger files are searched again](bugs/key-in-a-larger-archive-is-published.md), but for the slow decoders.
+## The second try
+
+Since 0.7.0 [larger files are searched again](bugs/key-in-a-larger-archive-is-published.md), at first but for the slow decoders. The 240 s above were the library's, so our own decoder was timed, once, on a busy machine:
+175 packages of Debian sid, 66 MB that unpack to 239 MB, took 5.2 s to decode and 0.4 s to search. That is 85 s for a GB, 14 times what the publisher otherwise spends.
+
+| Option | Outcome |
+|---|---|
+| Decode everything | Not taken. Calculated: 400 GB of packages would cost nine hours of CPU, and one of 100 MB would hold its publish for 8 s. Removing one case of `deepLevels` does it. |
+| Spare what `filename.KindOf` calls a package | Not taken: that is any archive with a number in its name, such as `backup-2027-01-10.tar.xz`, the likeliest mistake of all |
+| **Spare only what a package manager's tools wrote** | Backups, source tarballs and zips are searched in full. A key built into a large package is still published. |
+| A goroutine for each member that outlasts a window | Not built. One goroutine that reads the streams in turn needs no more than decoders that stop at their ends, and the search of windows still covers a member's start after a damaged one. |

@@ -10,6 +10,7 @@ import (
 	"io"
 
 	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/format/delta/xz"
 )
 
 const tarBuffer = 128 << 10
@@ -28,14 +29,22 @@ func openTar(archive io.Reader) (*tarStream, error) {
 	if c, compressed := decompress.CodecOf(start); compressed {
 		// Into a pipe, bsdtar pads the compressed stream with zeros. These few more
 		// keep a decoder from taking a short padding for a header that is cut off.
-		padded := bufio.NewReader(io.MultiReader(raw, bytes.NewReader(make([]byte, 16))))
-		plain, err := c.Open(padded)
+		padded := bufio.NewReaderSize(io.MultiReader(raw, bytes.NewReader(make([]byte, 16))), scanBuffer)
+		plain, err := openWhole(c, padded)
 		if err != nil {
 			return nil, damagedStream(c, err)
 		}
 		return &tarStream{source: bufio.NewReaderSize(&decoder{codec: c, plain: plain, rest: padded}, tarBuffer)}, nil
 	}
 	return &tarStream{source: raw}, nil
+}
+
+// openWhole takes as much memory as the user's own tar needs.
+func openWhole(c decompress.Codec, packed io.Reader) (io.Reader, error) {
+	if c.Name == "xz" {
+		return xz.NewReaderUpTo(packed, 1<<30, func(int) error { return nil }), nil
+	}
+	return c.Open(packed)
 }
 
 func damagedStream(c decompress.Codec, err error) error {

@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/testutil/testbug"
-	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestARevertRestoresNoIndexWithoutItsPackage(t *testing.T) {
@@ -35,13 +34,4 @@ func TestKnownASecretInAnotherEncodingIsRefused(t *testing.T) {
 		fault = errors.New("it would be published")
 	}
 	testbug.Known(t, "069-secret-guard-holes", fault)
-}
-
-func TestKnownASecretFarIntoAnXZStreamIsRefused(t *testing.T) {
-	t.Parallel()
-	var fault error
-	if search(compress(t, "xz", testrepo.Binary(1, 100_000)+repeatedKey(t))) == nil {
-		fault = errors.New("it would be published")
-	}
-	testbug.Known(t, "key-in-a-larger-archive-is-published", fault)
 }

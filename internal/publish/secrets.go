@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/publish/workcopy"
@@ -47,13 +48,27 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	c, compressed := decompress.CodecOf(head)
-	if !compressed || !isFast(c) || len(head) < searchWindow {
+	levels := deepLevels(path, head)
+	if levels == 0 {
 		return buildSearched(path, plain, len(head), sink)
 	}
-	decoding, finish := searchDecoded(path, c)
+	decoding, finish := searchDeeply(path, levels)
 	file, err := buildSearched(path, io.TeeReader(plain, decoding), len(head), sink)
 	return file, cmp.Or(finish(), err)
+}
+
+// deepLevels returns how many levels of a file's compression are decoded to their ends.
+func deepLevels(path string, head []byte) int {
+	c, compressed := decompress.CodecOf(head)
+	switch {
+	case len(head) <= tinyArchive, !compressed && !isArchive(head):
+		return 0
+	case !filename.IsBuilt(path): // decoding all packages would take 14 times the CPU; see journal/key-search.md
+		return maxNesting
+	case isFast(c) && len(head) == searchWindow:
+		return 1
+	}
+	return 0
 }
 
 func buildSearched(path string, plain io.Reader, firstWindow int, sink manifest.Sink) (manifest.Entry, error) {

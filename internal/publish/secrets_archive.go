@@ -1,11 +1,8 @@
 package publish
 
 import (
-	"archive/zip"
 	"bytes"
 	"compress/bzip2"
-	"encoding/binary"
-	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -18,7 +15,6 @@ import (
 
 	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/protocol/credential"
-	"github.com/harborline/slipway/internal/publish/workcopy"
 )
 
 // An archive or compressed file may hold keys, so each window of it is searched inside. Whatever its format,
@@ -72,43 +68,6 @@ func isArchive(head []byte) bool {
 }
 
 func isFast(c decompress.Codec) bool { return c.Name == "gzip" || c.Name == "zstd" }
-
-// searchDecoded searches all that a compressed stream holds, as that is written. finish returns any refusal.
-func searchDecoded(path string, c decompress.Codec) (packed io.Writer, finish func() error) {
-	r, w := io.Pipe()
-	refusal := make(chan error, 1)
-	go func() {
-		defer close(refusal)
-		allowed := &io.LimitedReader{N: searchBudget}
-		var err error
-		if allowed.R, err = c.Open(crediting{r, allowed}); err == nil {
-			s := newSearcher(path, allowed)
-			_, err = io.Copy(io.Discard, s)
-			s.close()
-		}
-		if errors.Is(err, workcopy.ErrSecret) {
-			refusal <- err
-			r.CloseWithError(err)
-		}
-		_, _ = io.Copy(io.Discard, r) // a damaged stream may be published
-	}()
-	return w, func() error {
-		w.Close()
-		return <-refusal
-	}
-}
-
-// crediting is a compressed stream that pays for its decoding, so that a bomb's search ends.
-type crediting struct {
-	io.Reader
-	allowed *io.LimitedReader
-}
-
-func (c crediting) Read(p []byte) (int, error) {
-	n, err := c.Reader.Read(p)
-	c.allowed.N += int64(4 * maxExpansion * n)
-	return n, err
-}
 
 // An archiveSearch is the state of one file's search, and memory that the next reuses.
 type archiveSearch struct {
@@ -180,23 +139,14 @@ func (d *decoders) gzip(plain, packed []byte) int {
 
 // zipMember decodes what follows a member's local header.
 func (d *decoders) zipMember(plain, packed []byte) int {
-	var header struct {
-		_           [8]byte
-		Method      uint16
-		_           [16]byte
-		Name, Extra uint16 // their lengths
-	}
-	size, err := binary.Decode(packed, binary.LittleEndian, &header)
-	if err != nil {
-		return 0
-	}
-	if header.Method != zip.Deflate {
+	size, deflated := zipHeader(packed)
+	if !deflated {
 		return 0
 	}
 	if d.inflate == nil {
 		d.inflate = flate.NewReader(nil)
 	}
-	_ = d.inflate.(flate.Resetter).Reset(skipping(size+int(header.Name)+int(header.Extra), packed), nil) // which can't fail
+	_ = d.inflate.(flate.Resetter).Reset(skipping(size, packed), nil) // which can't fail
 	return fill(plain, d.inflate)
 }
 

@@ -3,6 +3,7 @@ package publish
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -106,6 +107,34 @@ func TestASecretAnywhereInALargeArchiveIsRefused(t *testing.T) {
 	}
 }
 
+func TestASecretAtTheEndOfALargeMemberIsRefused(t *testing.T) {
+	t.Parallel()
+	u := &user{t: t, dir: t.TempDir()}
+	for _, script := range []string{
+		"xz -0 <a", "xz --x86 --lzma2=preset=0 <a", "bzip2 <a", "zip - a", "tar -c filler a | xz -0",
+		"for p in 'xz -0' bzip2 gzip zstd; do $p <filler >\"f.$p\"; done; xz -0 <a >a.xz; tar -c f.* a.xz",
+		"bzip2 <a >a.bz2; zip - filler a.bz2", "zstd <a >a.zst; tar -c filler a.zst | gzip", "gzip <a >a.gz; echo '#!/bin/sh'; cat filler a.gz",
+	} {
+		t.Run(script, func(t *testing.T) {
+			filler := hex.EncodeToString([]byte(testrepo.Binary(1, 300<<10)))
+			u.write("filler", filler)
+			for end, want := range map[string]error{repeatedKey(t): fail.ErrUsage, "harmless": nil} {
+				u.write("a", filler+end)
+				cmd := exec.Command("sh", "-ec", script)
+				cmd.Dir = u.dir
+				archive, err := cmd.Output()
+				if err != nil {
+					testhost.Lacks(t, "this machine can't write it: ", err)
+				}
+				e, err := buildPublic("backup-2027-01-10.tar.xz", bytes.NewReader(archive), manifest.Discard)
+				if !errors.Is(err, want) || (err == nil && e.Sum != object.Sum(archive)) {
+					t.Errorf("got %v, want %v", err, want)
+				}
+			}
+		})
+	}
+}
+
 func TestAFolderOfKeysIsRefusedWhateverPackedIt(t *testing.T) {
 	t.Parallel()
 	u := &user{t: t, dir: t.TempDir()}
@@ -126,6 +155,19 @@ func TestAFolderOfKeysIsRefusedWhateverPackedIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The deep search ends, and refuses nothing that is harmless.
+func FuzzDeepSearch(f *testing.F) {
+	for _, codec := range []string{"gzip", "zstd", "xz"} {
+		f.Add(compress(f, codec, makeZip(f, strings.Repeat("hello", 100))))
+	}
+	f.Add("BZh91AY&SY")
+	f.Fuzz(func(t *testing.T, member string) {
+		packed, finish := searchDeeply("f", maxNesting)
+		_, err := io.WriteString(packed, makeDeb(member, member))
+		check(t, errors.Join(err, finish()))
+	})
 }
 
 // No damaged stream hides one that follows it.

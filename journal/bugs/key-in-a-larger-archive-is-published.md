@@ -1,6 +1,6 @@
 # A key in a larger archive was published
 
-State: partly fixed
+State: partly fixed (not far into a package)
 
 **Found by** a model that tested the faults that the journal and manual record.
 
@@ -8,8 +8,10 @@ State: partly fixed
 
 **Cause.** For speed, 0.6.0 searched inside only small files.
 
-**Fix.** A gzip or zstd file is decoded throughout, beside its upload. Every window of a zip, tar or package is searched for members, and an xz or bzip2 file's first 32 KiB. All of an xz stream would cost 240 s of CPU for a GB, so a key further in is still missed.
+**First fix.** A gzip or zstd file was decoded throughout, and the start of each member of an archive.
 
-**Test.** `TestASecretAnywhereInALargeArchiveIsRefused`, in place of a test that asserted the limit.
+**Fix.** Every stream of every archive or compressed file is decoded to its end, three levels deep, beside its upload. Packages and indexes are left as they were, [for what that would cost](../key-search.md#the-second-try).
 
-**Cost.** A publisher decodes each gzip and zstd file once, which was not measured.
+**Test.** `TestASecretAnywhereInALargeArchiveIsRefused` and `TestASecretAtTheEndOfALargeMemberIsRefused`. `TestKnownASecretFarIntoAPackageIsRefused` shows what remains.
+
+**Cost.** About 85 s of CPU for a GB of xz, source tarballs included. At most four searches at once have a large dictionary.

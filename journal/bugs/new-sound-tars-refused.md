@@ -1,6 +1,6 @@
 # Sound tars are refused
 
-State: partly fixed (xz with a filter is refused, with the way on)
+State: fixed, but for xz's filters for Itanium and RISC-V
 
 **Found by** a model that tested this round's code independently.
 
@@ -8,13 +8,11 @@ State: partly fixed (xz with a filter is refused, with the way on)
 
 **Cause** Each was a form that the reader didn't know.
 
-**Fix** It knows three of them. The xz decoder has no such filters, so the error now says to pipe the tar through its decompressor. Accepting it would
-take a second xz decoder, or our own filter for each processor, to spare a refusal that loses nothing and has a way on. `mikelolasagasti/xz` 1.0.1
-has seven such filters, but not the one for ARM64, and would be a second decoder beside the one that the search for keys needs.
+**Fix** It knows them. The xz filters came last, once the project had a decoder of its own: delta, x86, ARM, Thumb, ARM64, PowerPC and SPARC, in any chain. The origin's check of indexes reads them too.
+RISC-V's came with xz 5.6, and 5.4 was all there was to check against. Itanium's was not thought worth its code. For those the error says to pipe the tar through its decompressor.
 
-**Test** `TestUnusualTarsAreAccepted` and `TestAnIgnoredMemberNeverLeavesThePublisher`. Neither passes without the fix. The tester's script still shows the xz tar,
-as does `TestKnownAnXzTarWithAFilterIsAccepted`, an expected failure.
+**Test** `TestUnusualTarsAreAccepted`, `TestAnIgnoredMemberNeverLeavesThePublisher` and `TestAnXzTarWithAFilterIsAccepted`. `TestEachFilterIsUndone` checks each against the stock `xz`.
 
-**Cost** None.
+**Cost** 160 lines.
 
 **For the changelog** Tars from pzstd, and hard links to ignore files or to excluded members, are accepted.

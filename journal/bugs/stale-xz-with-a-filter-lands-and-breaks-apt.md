@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** A form that couldn't be unpacked passed beside one that could.
 
-**Fix.** The x86 filter changes only bytes that no UTF-8 text has, so such a file is read, and refused if it has any. Any other filter is refused, since apt would take that form. xz's checksums are now compared too.
+**Fix.** A form that can't be unpacked is refused, since apt would take it. The decoder [undoes xz's filters](new-sound-tars-refused.md), and compares its checksums.
 
-**Test.** `TestOnlyATextThatItsFilterHasLeftAloneIsGiven` and `TestAWrongChecksumIsFound`.
+**Test.** `TestEachFilterIsUndone` and `TestAWrongChecksumIsFound`.
 
-**Cost.** A CRC over each xz list's text. A list with the delta filter, or one for another processor, needs `--allow-missing`.
+**Cost.** A CRC over each xz list's text. A list with the filter for Itanium or RISC-V needs `--allow-missing`.
 
 lzip, lzop, lrzip and compress still pass beside a readable form. apt fetches none of them, and pacman's one database is refused in them.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
-	"github.com/ulikunitz/xz"
 )
 
 // maxWindow is the most that the zstd command decodes without being told to.
@@ -26,7 +25,8 @@ const (
 type Codec struct {
 	Name, Extension string
 	magic           string
-	Open            func(io.Reader) (io.Reader, error)
+	// Open is nil for xz, whose decoder must be told how much memory it may take.
+	Open func(io.Reader) (io.Reader, error)
 	// NoStream is the decoder's error for bytes that follow a whole stream but begin no other.
 	NoStream error
 }
@@ -34,12 +34,15 @@ type Codec struct {
 var codecs = []Codec{
 	{"gzip", ".gz", GzipMagic, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
 	{"bzip2", ".bz2", Bzip2Magic, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
-	{"xz", ".xz", XzMagic, func(r io.Reader) (io.Reader, error) { return xz.NewReader(r) }, nil},
+	{"xz", ".xz", XzMagic, nil, nil},
 	{"zstd", ".zst", ZstdMagic, openZstd, zstd.ErrMagicMismatch},
 	{"zstd", ".zst", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame
 }
 
-func openZstd(r io.Reader) (io.Reader, error) {
+func openZstd(r io.Reader) (io.Reader, error) { return NewZstd(r) }
+
+// NewZstd returns a decoder that starts no goroutine.
+func NewZstd(r io.Reader) (*zstd.Decoder, error) {
 	return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
 }
 

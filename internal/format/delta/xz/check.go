@@ -42,14 +42,3 @@ func (c check) compare(text hash.Hash) error {
 	}
 	return nil
 }
-
-// mayHaveCall reports whether the filter for x86 code may have changed a text. It changes only what
-// looks like a call or a jump, whose fifth byte is 0 or 255, so it leaves UTF-8 as it is.
-func mayHaveCall(text []byte) bool {
-	for i := 4; i < len(text); i++ {
-		if text[i]+1 <= 1 && text[i-4]&0xfe == 0xe8 {
-			return true
-		}
-	}
-	return false
-}

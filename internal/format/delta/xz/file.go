@@ -68,15 +68,6 @@ func (c *chunk) append(b, data []byte) []byte {
 	return append(b, data...)
 }
 
-// A filter is what a block's text went through before LZMA2.
-type filter uint8
-
-const (
-	noFilter filter = iota
-	x86Filter
-	otherFilter
-)
-
 // A container splits a file into chunks.
 type container struct {
 	in         *bufio.Reader
@@ -85,10 +76,11 @@ type container struct {
 	checkSize  int
 	dictionary int // of the block, or 0 before the first
 
-	filter    filter // the block's, besides LZMA2
+	filters   []filter // the block's, before LZMA2
 	checkKind byte
 	ended     *check // of the block that the last call of next has ended, if any
 	trailing  bool   // the file has more than its streams
+	textOnly  bool   // so those bytes are left unread
 }
 
 func newContainer(file io.Reader) container {
@@ -185,7 +177,7 @@ func (f *container) beginStream(c *chunk) {
 func (f *container) beginBlock(c *chunk) (found bool, _ error) {
 	for f.err == nil {
 		if words := f.frame(c, 1)[0]; words > 0 {
-			f.dictionary, f.filter = dictionaryOf(f.frame(c, 4*int(words)+3))
+			f.dictionary, f.filters = dictionaryOf(f.frame(c, 4*int(words)+3))
 			return true, f.err
 		}
 		if !f.endStream(c) {
@@ -213,6 +205,9 @@ func (f *container) endStream(c *chunk) (more bool) {
 			f.err = err
 		case len(next) == 0:
 			return false
+		case f.textOnly && next[0] != 0:
+			f.trailing = true
+			return false
 		default:
 			f.trailing = f.frame(c, 1)[0] != 0 || f.trailing
 		}
@@ -221,8 +216,7 @@ func (f *container) endStream(c *chunk) (more bool) {
 }
 
 // dictionaryOf reads a block's header, from its flags on. The last filter is LZMA2, and its one property is that size.
-func dictionaryOf(header []byte) (size int, before filter) {
-	const x86, lzma2 = 4, 0x21
+func dictionaryOf(header []byte) (size int, before []filter) {
 	flags, fields := header[0], bytes.NewBuffer(header[1:])
 	number := func() uint64 {
 		n, _ := binary.ReadUvarint(fields) // a wrong size only limits the distances
@@ -233,12 +227,12 @@ func dictionaryOf(header []byte) (size int, before filter) {
 	}
 	var property byte
 	for range 1 + flags&3 {
-		if id := number(); id == x86 {
-			before = max(before, x86Filter)
-		} else if id != lzma2 {
-			before = otherFilter
+		id := number()
+		properties := fields.Next(int(number() & 0xff))
+		if id != lzma2Filter {
+			before = append(before, filter{id, string(properties)})
 		}
-		if properties := fields.Next(int(number() & 0xff)); len(properties) > 0 {
+		if len(properties) > 0 {
 			property = properties[0]
 		}
 	}

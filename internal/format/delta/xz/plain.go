@@ -6,18 +6,17 @@ import (
 	"hash"
 	"io"
 	"iter"
+	"slices"
 )
 
-// ErrFilter is a file whose text went through a filter before LZMA2, which may have changed it.
-var ErrFilter = errors.New("xz has changed its text with a filter besides LZMA2")
+// ErrFilter is a filter that [NewReader] can't undo, such as RISC-V's, or for [Blocks] any.
+var ErrFilter = errors.New("xz has changed its text with a filter that can't be undone here")
 
 // nextPlain is next for those who want a file's text, and not its bytes. It returns [io.EOF] after the last chunk.
-func (f *container) nextPlain() (chunk, []byte, error) {
+func (f *container) nextPlain(maxDictionary int) (chunk, []byte, error) {
 	c, data, err := f.next()
 	switch {
 	case err != nil:
-	case f.filter == otherFilter:
-		err = ErrFilter
 	case f.trailing:
 		err = unfit("something follows its last xz stream")
 	case c.control == controlEnd:
@@ -25,67 +24,100 @@ func (f *container) nextPlain() (chunk, []byte, error) {
 	case len(c.framing) > 0 && !c.resetsDictionary():
 		err = unfit("an xz block begins with no dictionary")
 	}
-	c.dictionary = min(c.dictionary, MaxDictionary) // a small file may ask for more than it uses
+	c.dictionary = min(c.dictionary, maxDictionary) // a small file may ask for more than it uses
 	return c, data, err
 }
 
-// A plainReader gives the text from place on.
+// A plainReader gives a file's text.
 type plainReader struct {
 	container
 	unpacker
-	reserve func(bytes int) error
-	hash    hash.Hash // of the block so far, or nil
-	place   int
-	end     error
+	maxDictionary int
+	reserve       func(bytes int) error
+	hash          hash.Hash   // of the block so far, or nil
+	unfilters     []*unfilter // of the block, in the order in which they apply
+	// ready is what is left of the last block's text, and then of the last chunk's.
+	ready [2][]byte
+	end   error
 }
 
 // NewReader returns a file's text. It asks reserve before it takes memory, which is up to a quarter more than the dictionary.
 func NewReader(file io.Reader, reserve func(bytes int) error) io.Reader {
-	return &plainReader{container: newContainer(file), reserve: reserve}
+	return NewReaderUpTo(file, MaxDictionary, reserve)
+}
+
+// NewReaderUpTo is [NewReader] with another limit on how far back a file may refer.
+func NewReaderUpTo(file io.Reader, maxDictionary int, reserve func(bytes int) error) io.Reader {
+	r := &plainReader{container: newContainer(file), maxDictionary: maxDictionary, reserve: reserve}
+	r.textOnly = true
+	return r
 }
 
 func (r *plainReader) Read(p []byte) (int, error) {
-	for r.place == r.text.end() && r.end == nil {
+	for {
+		for i, text := range r.ready {
+			if len(text) > 0 {
+				n := copy(p, text)
+				r.ready[i] = text[n:]
+				return n, nil
+			}
+		}
+		if r.end != nil {
+			return 0, r.end
+		}
 		r.end = r.readChunk()
 	}
-	if r.end != nil {
-		return 0, r.end
-	}
-	n := copy(p, r.text.from(r.place, len(p)))
-	r.place += n
-	return n, nil
 }
 
 func (r *plainReader) readChunk() error {
-	c, data, err := r.nextPlain()
-	if r.ended != nil && (err == nil || errors.Is(err, io.EOF)) {
+	c, data, err := r.nextPlain(r.maxDictionary)
+	if r.ended != nil && (err == nil || errors.Is(err, io.EOF) || r.trailing) {
+		r.ready[0] = r.finish(nil, true)
 		err = cmp.Or(r.ended.compare(r.hash), err)
+	}
+	if err == nil && len(c.framing) > 0 {
+		err = r.beginText()
 	}
 	if err == nil {
 		err = r.makeRoom(&c)
 	}
+	place := r.text.end()
 	if err == nil {
-		err = r.unpack(&c, data, r.place, nil)
+		err = r.unpack(&c, data, place, nil)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		r.ready[1] = r.finish(r.text.from(place, c.size), false)
 	}
-	if len(c.framing) > 0 {
-		r.hash = newHash(r.checkKind)
-	}
-	if r.hash != nil {
-		r.hash.Write(r.text.from(r.place, c.size))
-	}
-	if r.filter == x86Filter && mayHaveCall(r.text.from(max(r.place-4, r.text.start), c.size+4)) {
-		return ErrFilter
+	return err
+}
+
+func (r *plainReader) beginText() error {
+	r.hash, r.unfilters = newHash(r.checkKind), nil
+	for _, f := range slices.Backward(r.filters) {
+		u, err := newUnfilter(f)
+		if err != nil {
+			return err
+		}
+		r.unfilters = append(r.unfilters, u)
 	}
 	return nil
+}
+
+// finish turns what LZMA2 has given into the block's text, and adds that to its hash.
+func (r *plainReader) finish(text []byte, last bool) []byte {
+	for _, u := range r.unfilters {
+		text = u.undo(text, last)
+	}
+	if r.hash != nil {
+		r.hash.Write(text)
+	}
+	return text
 }
 
 // makeRoom grows the buffer in few steps, each of which leaves garbage, and so that [text.reserve] never does.
 func (r *plainReader) makeRoom(c *chunk) error {
 	const jumpFrom = 8 << 20
-	dictionary := min(r.dictionary, MaxDictionary)
+	dictionary := min(r.dictionary, r.maxDictionary)
 	needed := min(len(r.text.bytes), max(dictionary, r.lzma.size)+1) + c.size
 	if needed += needed / 4; needed <= cap(r.text.bytes) {
 		return nil
@@ -123,8 +155,8 @@ func Blocks(file io.Reader) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
 		f, b := newContainer(file), &Block{with: new(unpacker)}
 		for {
-			c, data, err := f.nextPlain()
-			if f.filter != noFilter {
+			c, data, err := f.nextPlain(MaxDictionary)
+			if len(f.filters) > 0 {
 				err = ErrFilter
 			}
 			if err != nil && !errors.Is(err, io.EOF) {

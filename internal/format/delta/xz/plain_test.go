@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	other "github.com/ulikunitz/xz"
@@ -35,11 +36,11 @@ func TestTheStockCompressorsFilesAreUnpacked(t *testing.T) {
 			t.Parallel()
 			file, want, wantErr := compress(t, text, flags...), slices.Concat(text, text), error(nil)
 			file = slices.Concat(file, make([]byte, 8), testindex.XZ(nil), file)
+			if got, err := io.ReadAll(NewReader(bytes.NewReader(file), anyMemory)); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("got %d bytes of %d: %v", len(got), len(want), err)
+			}
 			if name == "a filter" {
 				want, wantErr = nil, ErrFilter
-			}
-			if got, err := io.ReadAll(NewReader(bytes.NewReader(file), anyMemory)); !errors.Is(err, wantErr) || (err == nil && !bytes.Equal(got, want)) {
-				t.Errorf("got %d bytes of %d: %v", len(got), len(want), err)
 			}
 			if got, err := textOfBlocks(file); !errors.Is(err, wantErr) || !bytes.Equal(got, want) {
 				t.Errorf("its blocks gave %d bytes of %d: %v", len(got), len(want), err)
@@ -76,15 +77,28 @@ func TestAWrongChecksumIsFound(t *testing.T) {
 	}
 }
 
-func TestOnlyATextThatItsFilterHasLeftAloneIsGiven(t *testing.T) {
-	words := append(testindex.Text(1, 30), "Description: 说明 里面"...) // whose characters begin as calls and jumps do
-	if got, err := io.ReadAll(NewReader(bytes.NewReader(compress(t, words, "--x86", "--lzma2")), anyMemory)); err != nil || !bytes.Equal(got, words) {
-		t.Errorf("UTF-8 gave %d bytes of %d: %v", len(got), len(words), err)
-	}
-	for filter, text := range map[string]string{"--x86": "a call: \xe8\x01\x00\x00\x00, and more", "--delta": "any text"} {
-		if _, err := io.ReadAll(NewReader(bytes.NewReader(compress(t, []byte(text), filter, "--lzma2")), anyMemory)); !errors.Is(err, ErrFilter) {
-			t.Errorf("%s gave %v", filter, err)
+func TestEachFilterIsUndone(t *testing.T) {
+	// Every processor's jumps are common in this, also overlapping ones.
+	const opcodes = "\x00\x00\x00\xff\xff\xe8\xe8\xe9\xeb\x48\x01\x40\x7f\x94\x90\xb0\xf0\xf8"
+	text := testindex.Noise(1, 400_003)
+	for i, b := range text {
+		if b >= 40 {
+			text[i] = opcodes[int(b)%len(opcodes)]
 		}
+	}
+	for _, filters := range []string{
+		"--x86", "--x86=start=4096", "--powerpc", "--arm", "--armthumb", "--sparc", "--arm64", "--delta", "--delta=dist=256", "--delta=dist=3 --x86 --arm",
+	} {
+		t.Run(filters, func(t *testing.T) {
+			t.Parallel()
+			file := compress(t, text, append(strings.Fields(filters), "--lzma2=preset=0", "--block-size=250001")...)
+			if got, err := io.ReadAll(NewReader(bytes.NewReader(file), anyMemory)); err != nil || !bytes.Equal(got, text) {
+				t.Errorf("got %d bytes of %d: %v", len(got), len(text), err)
+			}
+		})
+	}
+	if _, err := io.ReadAll(NewReader(bytes.NewReader(compress(t, text[:99], "--ia64", "--lzma2")), anyMemory)); !errors.Is(err, ErrFilter) {
+		t.Errorf("an unknown filter gave %v", err)
 	}
 }
 

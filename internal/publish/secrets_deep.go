@@ -1,0 +1,187 @@
+package publish
+
+import (
+	"archive/zip"
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/format/delta/xz"
+	"github.com/harborline/slipway/internal/publish/workcopy"
+)
+
+const (
+	// scanBuffer is what the xz decoder asks for, so that it adds no buffer and reads nothing past its stream.
+	scanBuffer = 64 << 10
+	// streamStart has any format's magic number, and a zip member's fixed header.
+	streamStart = 30
+	// largeDictionary is where a decoder needs one of largeSearches.
+	largeDictionary = 16 << 20
+)
+
+// largeSearches bounds the memory of all decoders, since each hashing goroutine may have one.
+var largeSearches = make(chan struct{}, 4)
+
+// A deepSearch decodes a file's compressed streams to their ends, beside its upload.
+type deepSearch struct {
+	path string
+	// budget is what may yet be decoded. The file's own bytes add to it, so that a bomb's search ends.
+	budget  int
+	isLarge bool // it has one of largeSearches
+	unzstd  [maxNesting]*zstd.Decoder
+}
+
+// searchDeeply searches what is written, through so many levels of compression. finish returns any refusal.
+func searchDeeply(path string, levels int) (packed io.Writer, finish func() error) {
+	r, w := io.Pipe()
+	refusal := make(chan error, 1)
+	go func() {
+		s := &deepSearch{path: path, budget: searchBudget}
+		err := s.searchStreams(counted{r, &s.budget, 4 * maxExpansion}, levels)
+		if s.isLarge {
+			<-largeSearches
+		}
+		if refusal <- err; err != nil {
+			r.CloseWithError(err)
+		}
+		_, _ = io.Copy(io.Discard, r)
+	}()
+	return w, func() error {
+		w.Close()
+		return <-refusal
+	}
+}
+
+// counted is a reader that changes a budget by rate for each byte. One that spends it ends with it.
+type counted struct {
+	io.Reader
+	budget *int
+	rate   int
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	if c.rate < 0 && *c.budget <= 0 {
+		return 0, io.EOF
+	}
+	n, err := c.Reader.Read(p)
+	*c.budget += c.rate * n
+	return n, err
+}
+
+// searchStreams reads a compressed file or an archive. It fails only with a refusal, since a damaged stream may be published.
+func (s *deepSearch) searchStreams(file io.Reader, levels int) error {
+	in := bufio.NewReaderSize(file, scanBuffer)
+	head, _ := in.Peek(tarBlock)
+	if _, compressed := decompress.CodecOf(head); levels == 0 || (!compressed && !isArchive(head)) {
+		return nil
+	}
+	for skipToStream(in) {
+		left := in.Buffered()
+		s.budget -= openCost
+		if plain, err := s.open(in, levels-1); err == nil {
+			if err := s.searchPlain(counted{plain, &s.budget, -1}, levels-1); err != nil {
+				return err
+			}
+		}
+		if in.Buffered() == left { // it may have read nothing
+			_, _ = in.Discard(1)
+		}
+	}
+	return nil
+}
+
+func (s *deepSearch) searchPlain(plain io.Reader, levels int) error {
+	searched := newSearcher(s.path, plain)
+	defer searched.close()
+	if err := s.searchStreams(searched, levels); err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, searched); errors.Is(err, workcopy.ErrSecret) {
+		return err
+	}
+	return nil
+}
+
+// skipToStream stops at the next magic number, if there is one.
+func skipToStream(in *bufio.Reader) bool {
+	for {
+		_, err := in.Peek(streamStart)
+		text, _ := in.Peek(in.Buffered())
+		first := len(text)
+		for _, format := range streamFormats {
+			if at := bytes.Index(text[:min(first+len(format.magic), len(text))], []byte(format.magic)); at >= 0 {
+				first = min(first, at)
+			}
+		}
+		if found := first < len(text); found || err != nil {
+			_, _ = in.Discard(first)
+			return found
+		}
+		_, _ = in.Discard(len(text) - streamStart + 1)
+	}
+}
+
+var errNoStream = errors.New("no compressed stream begins here")
+
+func (s *deepSearch) open(in *bufio.Reader, level int) (_ io.Reader, err error) {
+	start, _ := in.Peek(streamStart)
+	c, compressed := decompress.CodecOf(start)
+	switch {
+	case s.budget <= 0, c.Name == "bzip2" && !bytes.HasPrefix(start[min(4, len(start)):], []byte("1AY&SY")): // a block's magic, before megabytes are allocated
+		return nil, errNoStream
+	case c.Name == "zstd":
+		return s.openZstd(in, start, level)
+	case c.Name == "xz":
+		return xz.NewReader(in, s.reserve), nil
+	case compressed:
+		return c.Open(in)
+	}
+	size, deflated := zipHeader(start)
+	if !deflated {
+		return nil, errNoStream
+	}
+	_, err = in.Discard(size)
+	return flate.NewReader(in), err
+}
+
+// openZstd uses one decoder again, since each allocates its whole window.
+func (s *deepSearch) openZstd(in io.Reader, start []byte, level int) (_ io.Reader, err error) {
+	var header zstd.Header
+	if err := header.Decode(start); err != nil {
+		return nil, err
+	}
+	_ = s.reserve(int(min(cmp.Or(header.WindowSize, header.FrameContentSize), largeDictionary)))
+	if s.unzstd[level] == nil {
+		if s.unzstd[level], err = decompress.NewZstd(nil); err != nil {
+			return nil, err
+		}
+	}
+	return s.unzstd[level], s.unzstd[level].Reset(in)
+}
+
+func (s *deepSearch) reserve(bytes int) error {
+	if bytes >= largeDictionary && !s.isLarge {
+		largeSearches <- struct{}{}
+		s.isLarge = true
+	}
+	return nil
+}
+
+// zipHeader reads the start of a member's local header, and returns the size of all of it.
+func zipHeader(packed []byte) (size int, deflated bool) {
+	var header struct {
+		_           [8]byte
+		Method      uint16
+		_           [16]byte
+		Name, Extra uint16 // their lengths
+	}
+	size, err := binary.Decode(packed, binary.LittleEndian, &header)
+	return size + int(header.Name) + int(header.Extra), err == nil && header.Method == zip.Deflate
+}
