@@ -344,8 +344,13 @@ func TestAChainThatWouldFillTheDiskIsNotTaken(t *testing.T) {
 	simulateArchive(t, testcluster.Options{}, func(a *archive) {
 		c, size := a.missEdits(12, func(image []byte) []byte { return image })
 		c.DiskLimit = 24e6
-		if stored := a.follow(c).store.Stats().DiskBytes; stored > 4*int64(size) {
-			a.t.Errorf("two versions of %d bytes take %d", size, stored)
+		m := must(Open(c, logTo(a.t)))
+		var most int64
+		for r := run(a.t, m); r.version() < a.version; time.Sleep(10 * time.Millisecond) {
+			most = max(most, m.store.Stats().LiveBytes)
+		}
+		if most > 3*int64(size) {
+			a.t.Errorf("two versions of %d bytes took %d", size, most)
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/serve/quota"
 	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/store/pack"
@@ -239,8 +240,11 @@ func TestKeepFreeStopsNoRepair(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		c := loseFirstVersion(t, u)
 		c.KeepFree = 1 << 60
+		u.refuse(wire.PathObjects) // until the recount has forgotten where they were
 		m := start(t, c)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(time.Minute)
+		u.intercept.Store(nil)
+		time.Sleep(time.Minute)
 		m.expect("/v/1/a/file", http.StatusOK, noise(0, 100_000))
 	})
 }
