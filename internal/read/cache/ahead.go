@@ -77,7 +77,7 @@ func (p *prefetcher) run(ctx context.Context, paused func() bool) {
 			continue
 		}
 		if last.Version != 0 && !paused() {
-			_ = p.fetchChanges(ctx, s, last.Tree, uint64(p.objects.limit/aheadShare), p.board, p.spend)
+			_ = p.fetchChanges(ctx, s, last.Tree, uint64(p.objects.limit()/aheadShare), p.board, p.spend)
 		}
 		last = s.Root()
 	}
@@ -90,7 +90,7 @@ func (c *Cache) FetchChanges(ctx context.Context, from object.ID, version uint64
 		return err
 	}
 	defer s.Close()
-	return c.fetcher.fetchChanges(serve.ForVersion(ctx, version), s, from, uint64(c.fetcher.objects.limit/2), c.board, wanted)
+	return c.fetcher.fetchChanges(serve.ForVersion(ctx, version), s, from, uint64(c.fetcher.objects.limit()/2), c.board, wanted)
 }
 
 func (f *fetcher) fetchChanges(ctx context.Context, s *session.Session, from object.ID, room uint64, board *bulletin.Board, wanted func(string) bool) error {

@@ -33,3 +33,22 @@ func TestACheckpointThatTakesManyRoundsIsFetchedOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeCheckpointCountsTowardsTheSize(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site) {
+		content := testrepo.Binary(1, 2*int(MinSize))
+		s.Publish(testrepo.Files{"x": content})
+		s.ShowCheckpoint(func(d *checkpoint.Draft) {
+			for i := range 40_000 {
+				d.AddPathRules(checkpoint.PathRules{Tombstones: []checkpoint.Tombstone{{Path: checkpoint.HashPath(fmt.Sprint(i))}}})
+			}
+		})
+		s.start()
+		settle()
+		s.wantFile("/v/1/x", content)
+		var total int64
+		if s.eachSaved(func(_ string, size int64) { total += size }); total > int64(MinSize) {
+			t.Errorf("it takes %d bytes", total)
+		}
+	})
+}

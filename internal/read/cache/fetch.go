@@ -218,7 +218,7 @@ func itemOf(chunk manifest.Chunk) fetch.Item { return fetch.Item{ID: chunk.ID, S
 // Chunks reads ahead of a download. It yields none before it has fetched the first chunk that it lacks.
 // So with the sources down, a file that is cached in part gets a 503, and isn't cut off.
 func (f *fetcher) Chunks(ctx context.Context, file manifest.Entry, from, to uint64) iter.Seq2[manifest.Chunk, error] {
-	ahead := uint64(min(max(f.objects.limit/100, minAhead), maxAhead))
+	ahead := uint64(min(max(f.objects.limit()/100, minAhead), maxAhead))
 	return func(yield func(manifest.Chunk, error) bool) {
 		var window []manifest.Chunk // wanted, and not yet yielded
 		wantedTo := from

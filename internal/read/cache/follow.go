@@ -38,6 +38,7 @@ func (c *Cache) follow(ctx context.Context, informed func()) {
 	var heard heardOf
 	for ctx.Err() == nil {
 		_ = c.retakeFolder() // the next write reports it
+		c.objects.lent.Store(c.checkpointsExcess())
 		c.objects.yieldRoom()
 		source, err := c.refresh(ctx, heard)
 		informed()
@@ -57,6 +58,13 @@ func (c *Cache) follow(ctx context.Context, informed func()) {
 		}
 		delay.For(ctx, time.Until(next))
 	}
+}
+
+// checkpointsExcess returns the disk that the checkpoint can take beyond the documents' share: itself,
+// changes of half its size, and the copy that replaces both.
+func (c *Cache) checkpointsExcess() int64 {
+	most := int64(c.board.State().Checkpoint.Signed().Size) * 5 / 2
+	return max(most-int64(c.config.Size)/documentShare, 0)
 }
 
 // heardOf is the newest version that a source has told of, and since when the cache has been behind.

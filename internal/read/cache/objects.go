@@ -48,8 +48,10 @@ var errDiskFull = errors.New("the disk is full")
 // Nothing is synced, because every read checks the hash. A file that a kill, a power cut
 // or a bad disk has spoiled is dropped when it is read, and costs a miss.
 type objects struct {
-	dir   string
-	limit int64
+	dir  string
+	size int64
+	// lent is how much of size the signed documents have taken.
+	lent atomic.Int64
 	// nodeTenths is the share of that which manifests' nodes may keep.
 	nodeTenths int64
 	free       func() int64 // bytes on the disk
@@ -71,11 +73,13 @@ type objects struct {
 	generation uint64
 }
 
+func (o *objects) limit() int64 { return o.size - min(o.lent.Load(), o.size/2) }
+
 func costOf(length int64) int64 { return (length+blockSize-1)/blockSize*blockSize + nameCost }
 
 // openObjects lists the folder, and trims it to the limit.
 func openObjects(dir string, limit, nodeTenths int64) (*objects, error) {
-	o := &objects{dir: dir, limit: limit, nodeTenths: nodeTenths, policy: newPolicy(nodeTenths), free: func() int64 { return freeBytes(dir) }}
+	o := &objects{dir: dir, size: limit, nodeTenths: nodeTenths, policy: newPolicy(nodeTenths), free: func() int64 { return freeBytes(dir) }}
 	o.unsaved, _ = simplelru.NewLRU(1<<31-1, func(_ object.ID, dropped object.Object) { o.unsavedSize -= memoryCost(dropped) })
 	o.remake = func() error { return os.MkdirAll(dir, 0o700) }
 	if err := o.remake(); err != nil {
@@ -326,7 +330,7 @@ func (o *objects) saveUnsaved() {
 func (o *objects) capacity() units.Bytes {
 	_, used := o.usage()
 	room := uint64(max(used+o.free()-keptFree-o.keepFree, 1))
-	return units.Bytes(min(uint64(o.limit), 1<<(bits.Len64(room)-1))) // rounded down, so that the signed list seldom changes
+	return units.Bytes(min(uint64(o.limit()), 1<<(bits.Len64(room)-1))) // rounded down, so that the signed list seldom changes
 }
 
 func memoryCost(o object.Object) int { return len(o.Data) + 256 }
@@ -383,7 +387,7 @@ func (o *objects) makeRoom(bytes int64) bool {
 		o.evict(1)
 	}
 	_, used := o.usage()
-	return o.evict(max(used+bytes-o.limit, bytes+keptFree+o.keepFree-o.free()))
+	return o.evict(max(used+bytes-o.limit(), bytes+keptFree+o.keepFree-o.free()))
 }
 
 // evict deletes so many bytes, and reports whether there were as many. The caller holds writing.

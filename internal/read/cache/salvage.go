@@ -47,7 +47,7 @@ func (o *objects) moveBack(dir string, e entry, generation uint64) bool {
 	if o.has(e.id, false) {
 		return os.Remove(old) == nil
 	}
-	if _, used := o.usage(); generation != o.folderGeneration || used+e.cost > o.limit || os.Rename(old, o.path(e)) != nil {
+	if _, used := o.usage(); generation != o.folderGeneration || used+e.cost > o.limit() || os.Rename(old, o.path(e)) != nil {
 		return false
 	}
 	o.mu.Lock()

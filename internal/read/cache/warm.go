@@ -59,7 +59,7 @@ var errNoRoom = errors.New("the memory for manifests is full")
 
 func (w *Warmer) warmWhile(ctx context.Context, root trust.Root, room func() bool) error {
 	const entryBytes = 256 // on disk, since most folders take a block each
-	if root.Tree.IsZero() || root.Count > uint64(w.fetcher.objects.limit/10*w.fetcher.objects.nodeTenths/entryBytes) {
+	if root.Tree.IsZero() || root.Count > uint64(w.fetcher.objects.limit()/10*w.fetcher.objects.nodeTenths/entryBytes) {
 		return nil
 	}
 	if len(w.warmed) > maxWarmed {
