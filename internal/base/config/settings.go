@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/harborline/slipway/internal/base/fail"
 )
@@ -31,7 +33,7 @@ func CheckIsFile(path string) error {
 func open(path string) (io.ReadCloser, error) {
 	name, isVariable := strings.CutPrefix(path, environmentPrefix)
 	if !isVariable {
-		return os.Open(path)
+		return openFile(path)
 	}
 	text := os.Getenv(name)
 	if text == "" {
@@ -41,6 +43,25 @@ func open(path string) (io.ReadCloser, error) {
 		text += "\n"
 	}
 	return io.NopCloser(strings.NewReader(text)), nil
+}
+
+// pipes has a function for each pipe's text, by path. A pipe gives that only once, and a command may read its key or repo.toml again.
+var pipes sync.Map
+
+func openFile(path string) (io.ReadCloser, error) {
+	if info, err := os.Stat(path); err != nil || info.Mode()&os.ModeNamedPipe == 0 {
+		return os.Open(path)
+	}
+	read, _ := pipes.LoadOrStore(path, sync.OnceValues(func() ([]byte, error) {
+		pipe, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer pipe.Close()
+		return io.ReadAll(io.LimitReader(pipe, 4*MaxSize)) // too much, even as UTF-16
+	}))
+	text, err := read.(func() ([]byte, error))()
+	return io.NopCloser(bytes.NewReader(text)), err
 }
 
 var (
