@@ -172,7 +172,7 @@ func (x indexFixes) run(ctx context.Context, s *slipway) error {
 		if i > 0 && x.Fix > 0 {
 			content := make([]byte, x.Fix)
 			_, _ = noise.Read(content) // it can't fail
-			fix[fmt.Sprintf("pool/%c.deb", 'a'+i)] = content
+			fix[fmt.Sprintf("fixes/%c.deb", 'a'+i)] = content
 		}
 		if err := errors.Join(lists.write(dir), fix.write(dir)); err != nil {
 			return err
