@@ -65,12 +65,14 @@ func TestDnfBesideAMissingRepositoryHasOneVersion(t *testing.T) {
 	const a, b = "a/repodata/repomd.xml", "b/repodata/repomd.xml"
 	simulate(t, func(s *site) {
 		s.start()
-		s.replace("1", a, b)
+		const list = "a/repodata/primary.xml.gz"
+		s.replace("1", a, b, list)
 		var first string
 		for release := range 24 {
 			first = s.get("/"+a, dnf...).body
+			s.wantBody("1", "/"+list, dnf...)
 			s.replace(fmt.Sprint(release+2), a, b)
-			time.Sleep(4 * time.Second) // it reads the lists
+			time.Sleep(4 * time.Second) // it reads the list
 			for range 4 {
 				s.wantStatus(http.StatusNotFound, "/missing/repodata/repomd.xml", dnf...)
 			}

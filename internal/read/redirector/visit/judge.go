@@ -25,7 +25,8 @@ func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int)
 	// Several machines' requests pass for one's more easily while they keep coming.
 	unread := min(leastQuiet(again), leastQuiet(others))
 	rested := t.mayMove(unread) && (len(changed) == 1 || unread >= Moment)
-	polls := t.mayMove(quiet) && t.Round.comesAgain(r, quiet, asks)
+	begins, inTurn := t.Rounds.comeAgain(r, quiet, asks)
+	polls := begins && t.mayMove(quiet)
 	switch {
 	case t.isOverdue(asks, quiet):
 		return force
@@ -33,8 +34,8 @@ func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int)
 		return stay
 	case rested && len(others) == 0:
 		return move
-	case polls && (t.Round.Company == alone || t.Round.Company == unseen && !r.Overlaps),
-		t.Round.Due && t.holdsAnother(r),
+	case polls && inTurn,
+		t.Rounds.Due && t.holdsAnother(r),
 		rested && len(again) >= wideRound && leastQuiet(others) >= max(Pause, leastQuiet(again)-Pause):
 		return guess
 	case polls: // unless it is dnf 5, which has asked about a key

@@ -6,87 +6,146 @@ import (
 	"time"
 )
 
-// A Round is the entry points that a visit has asked for since its first one last came. It is for the one guess, without which
-// a client that polls several repositories in turn would never move: when a whole round has come again, and its first entry point
-// comes once more after a pause, a new command begins there. For a client that never overlaps its requests, a single round
-// will do if it had no pause in it.
-type Round struct {
-	// Names stand for its entry points' paths, in order. One that comes twice in a row is there once.
-	Names []uint32 `json:"names,omitempty"`
-	// Before stands for the names of the round before, unless that was broken.
-	Before uint32 `json:"before,omitempty"`
-	// Broken says that an answer has failed in it, or that an entry point has come again out of turn.
-	Broken bool `json:"broken,omitempty"`
-	// Gap is the longest silence before one of its entry points but the first.
-	Gap     time.Duration `json:"gap,omitempty"`
-	Company company       `json:"company,omitempty"`
+const (
+	// A command begins again at the visit's first entry point after sameRounds of the same, and at another after otherRounds.
+	// One entry point alone takes loneRounds, since dnf and apt try it four times.
+	sameRounds, otherRounds, loneRounds = 2, 3, 4
+	maxTurns                            = sameRounds * maxReads
+)
+
+// Rounds are the entry points that a visit has lately asked for. They are for the one guess, without which a client that polls
+// several repositories in turn would never move: when the same round has come again, and its first entry point comes once more
+// after a pause, a new command begins there.
+type Rounds struct {
+	Turns []Turn `json:"turns,omitempty"`
+	// First stands for the entry point at which the visit began, and so a command.
+	First uint32 `json:"first,omitempty"`
+	// Listed says that a list has been sent since the last turn.
+	Listed bool `json:"listed,omitempty"`
 	// Due says that a new command seems to have begun, and that its first request is being held. Another request then confirms it.
 	Due bool `json:"due,omitempty"`
 }
 
-// company is what the held requests of a round have shown of its client.
+// A Turn is a request for an entry point, with any repeats that follow it at once.
+type Turn struct {
+	// Name stands for its path.
+	Name uint32 `json:"name"`
+	// Gap is the silence before it, and AfterList says that the client may have spent that reading.
+	Gap       time.Duration `json:"gap,omitempty"`
+	AfterList bool          `json:"after_list,omitempty"`
+	// Failed says that an answer failed before the next turn.
+	Failed  bool    `json:"failed,omitempty"`
+	Company company `json:"company,omitempty"`
+}
+
+// company is what holding a request has shown of its client.
 type company uint8
 
 const (
 	unseen company = iota
-	// alone says that no other entry point was asked for while one was held, so this client asks in turn after all.
+	// alone says that no other entry point was asked for meanwhile, so this client asks in turn after all.
 	alone
 	together
 )
 
 func nameOf(path string) uint32 { return crc32.ChecksumIEEE([]byte(path)) }
 
-// comesAgain reports whether a request that follows a silence seems to begin a new command.
-func (o Round) comesAgain(r Request, quiet time.Duration, asks int) bool {
-	switch {
-	case len(o.Names) == 0, o.Names[0] != nameOf(r.Path), o.Broken:
-		return false
-	case !r.Overlaps && o.Company != together && o.Gap < Moment && quiet >= Pause:
-		return true
-	}
-	return o.sum() == o.Before && len(o.Names) > 1 && o.endsWith(quiet, asks)
-}
-
-// endsWith reports whether a silence is longer than any within the round. A client that takes longer to read its lists
-// than it rests would never move, so the more often it has asked in vain, the less will do.
-func (o Round) endsWith(quiet time.Duration, asks int) bool {
-	return quiet >= max(o.Gap>>(asks/2), min(o.Gap, Moment))
-}
-
-// add notes a request. Any index may begin a visit's rounds, but only until it has asked for an entry point.
-func (o *Round) add(r Request, quiet time.Duration, asks int, hadEntry bool) {
-	name := nameOf(r.Path)
-	switch last := len(o.Names) - 1; {
-	case last < 0, r.Role == Entry && !hadEntry:
-		*o = Round{Names: []uint32{name}}
-	case name == o.Names[0] && last == 0 && quiet < Moment: // dnf checks its copy, and then replaces it
-		o.Broken, o.Company = false, unseen
-	case name == o.Names[0] && o.endsWith(quiet, asks):
-		*o = Round{Names: []uint32{name}, Before: o.sum()}
-	case name == o.Names[0]:
-		*o = Round{Names: []uint32{name}}
-	case name == o.Names[last]:
-		o.Gap = max(o.Gap, quiet)
-	case slices.Contains(o.Names, name), len(o.Names) == maxReads:
-		o.Broken = true
-	default:
-		o.Names, o.Gap = append(slices.Clip(o.Names), name), max(o.Gap, quiet)
-	}
-}
-
-// sum stands for the names, or is 0 for a broken round.
-func (o Round) sum() (sum uint32) {
-	if !o.Broken {
-		for _, name := range o.Names {
-			sum = sum*31 + name
+// since returns the turns from the nth last of a name, or none.
+func (o Rounds) since(name uint32, n int) []Turn {
+	for i, turn := range slices.Backward(o.Turns) {
+		if turn.Name == name {
+			if n--; n == 0 {
+				return o.Turns[i:]
+			}
 		}
 	}
-	return sum
+	return nil
 }
 
-// noteHold notes that a request has been held for a [Moment], in vain.
-func (o *Round) noteHold() {
-	if o.Due = false; o.Company == unseen {
-		o.Company = alone
+// comeAgain reports whether a request that follows a silence seems to begin a new command, and whether its client has been seen to ask in turn.
+// The request has been made so many times in vain, since [Patience] ran out.
+func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inTurn bool) {
+	name := nameOf(r.Path)
+	round := o.since(name, 1)
+	seen := unseen
+	for _, turn := range round {
+		seen = max(seen, turn.Company)
 	}
+	inTurn = seen == alone || seen == unseen && !r.Overlaps
+	// A client that never overlaps its requests needs only one round, if that had no pause.
+	if name == o.First && inTurn && !r.Overlaps && quiet >= Pause && isUnbroken(round) {
+		return true, true
+	}
+	needed := otherRounds
+	if len(round) == 1 {
+		needed = loneRounds
+	} else if name == o.First {
+		needed = sameRounds
+	}
+	turns := o.since(name, needed)
+	if len(round) == 0 || len(turns) != needed*len(round) {
+		return false, inTurn
+	}
+	rest, longest, beforeFirst := quiet, Turn{}, time.Duration(0) // between the rounds; within them
+	for i, turn := range turns {
+		switch place := i % len(round); {
+		case turn.Failed, turn.Name != round[place].Name:
+			return false, inTurn
+		case place == 0 && i > 0:
+			rest = min(rest, turn.Gap)
+		case place > 0 && turn.Gap >= longest.Gap:
+			longest = turn
+		}
+		if turn.Name == o.First {
+			beforeFirst = max(beforeFirst, turn.Gap)
+		}
+	}
+	switch {
+	case name != o.First: // which is no longer asked for, or follows another at once
+		return rest >= longest.Gap && (len(round) == 1 || beforeFirst < Moment && (beforeFirst == 0 || rest >= Pause)), inTurn
+	case rest >= Pause, rest >= Moment && (longest.AfterList || longest.Gap < Pause): // a command may well pause for longer than it rests
+		return rest >= longest.Gap>>(asks/2), inTurn
+	}
+	return rest >= longest.Gap, inTurn
+}
+
+// isUnbroken reports whether some turns can only be those of one command, unless another followed it within a [Moment].
+func isUnbroken(round []Turn) bool {
+	for i, turn := range round {
+		if turn.Failed || i > 0 && turn.Gap >= Moment || slices.ContainsFunc(round[:i], func(t Turn) bool { return t.Name == turn.Name }) {
+			return false
+		}
+	}
+	return len(round) > 0
+}
+
+// add notes a request that follows a silence.
+func (o *Rounds) add(r Request, quiet time.Duration, seen company) {
+	turn := Turn{Name: nameOf(r.Path), Gap: quiet, AfterList: o.Listed, Company: seen}
+	o.Listed = false
+	if len(o.Turns) == 0 {
+		o.First = turn.Name
+	} else if last := &o.Turns[len(o.Turns)-1]; last.Name == turn.Name && quiet < Moment { // dnf checks its copy, and then replaces it
+		last.Company = seen
+		return
+	}
+	o.Turns = append(o.Turns, turn)
+	if recent := o.since(turn.Name, loneRounds); recent != nil {
+		o.Turns = recent
+	}
+	o.Turns = o.Turns[max(len(o.Turns)-maxTurns, 0):]
+}
+
+func (o *Rounds) noteFailure() {
+	if len(o.Turns) > 0 {
+		o.Turns[len(o.Turns)-1].Failed = true
+	}
+}
+
+// noteHold notes that a request has been held for a [Moment], in vain. Any that came meanwhile has been noted as together.
+func (o *Rounds) noteHold(r Request) {
+	if turns := o.since(nameOf(r.Path), 1); len(turns) > 0 {
+		turns[0].Company = max(turns[0].Company, alone)
+	}
+	o.Due = false
 }

@@ -15,8 +15,8 @@ type Trail struct {
 	// Buffered is how much longer the client may be reading answers that a proxy has taken in for it.
 	Buffered time.Duration `json:"buffered,omitempty"`
 	// Stale is how long a changed read has kept the visit from the newest version.
-	Stale time.Duration `json:"stale,omitempty"`
-	Round Round         `json:"round,omitzero"`
+	Stale  time.Duration `json:"stale,omitempty"`
+	Rounds Rounds        `json:"rounds,omitzero"`
 }
 
 // A Read is a file that the command under way may have read.
@@ -63,6 +63,7 @@ func (t *Trail) touch(file string) {
 	for i, read := range t.Reads {
 		if read.covers(file) {
 			t.Reads[i].Quiet = 0
+			t.Rounds.Listed = t.Rounds.Listed || read.Path != file
 		}
 	}
 }

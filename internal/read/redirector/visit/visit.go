@@ -5,7 +5,7 @@
 //
 //   - nobody can tell: all that it has read is the same in the newer version, except what is being asked for again at this moment;
 //   - it has been silent, with no answer unfinished;
-//   - it polls, which is the one guess: see [Round];
+//   - it polls, which is the one guess: see [Rounds];
 //   - it is never quiet: see [Trail.isOverdue].
 //
 // journal/visits.md has the rules that were tried, and what no rule can do.
@@ -75,22 +75,27 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	}
 	v, quiet := v.at(now)
 	if v.settle(r.Path) {
-		v.Round.Broken = true // this is a retry
+		v.Rounds.noteFailure() // this is a retry
 	}
-	verdict, asks := stay, 0
+	verdict := stay
 	if len(changed) > 0 {
 		v.Stale = max(v.Stale, 1)
-		asks = v.countAsk(r)
+		asks := v.countAsk(r)
 		verdict = v.judge(r, changed, quiet, asks)
 	}
 	if verdict == force {
-		v.Round, v.Owed = Round{}, nil
+		v.Owed = nil
+	}
+	// Any index may make up the rounds, but only until the client has asked for an entry point.
+	if r.Role == Entry && !v.HasEntry() {
+		v.Rounds = Rounds{}
 	}
 	if r.Role == Entry || !v.HasEntry() {
-		v.Round.add(r, quiet, asks, v.HasEntry())
-	}
-	if v.holdsAnother(r) {
-		v.Round.Company = together
+		seen := unseen
+		if v.holdsAnother(r) {
+			seen = together
+		}
+		v.Rounds.add(r, quiet, seen)
 	}
 	switch i := v.find(r.Path); {
 	case verdict == move:
@@ -99,7 +104,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 		v = v.MovedTo(offer.Version)
 		v.Reads = slices.DeleteFunc(v.Reads, func(read Read) bool { return read.Path == anything || read.Quiet > Linger })
 	case verdict != stay && i >= 0:
-		v.Reads[i].Hold, v.Round.Due = Moment, v.Round.Due || verdict == holdAndGuess
+		v.Reads[i].Hold, v.Rounds.Due = Moment, v.Rounds.Due || verdict == holdAndGuess
 		return v
 	}
 	v.give(r)
@@ -116,7 +121,7 @@ func (v Visit) Holds(r Request) bool {
 func (v Visit) Take(r Request, now time.Time) Visit {
 	v, _ = v.at(now)
 	if v.Stale > 0 {
-		v.Round.noteHold()
+		v.Rounds.noteHold(r)
 	}
 	v.give(r)
 	return v
@@ -140,7 +145,7 @@ func (v Visit) Sent(path string, whole bool, now time.Time) Visit {
 	}
 	v, _ = v.at(now)
 	if v.settle(path); !whole {
-		v.Round.Broken = true
+		v.Rounds.noteFailure()
 	}
 	v.touch(path)
 	return v
@@ -170,7 +175,7 @@ func (v Visit) Lost(r Request, offer Offer, now time.Time) Visit {
 // MovedTo returns the visit at a newer version.
 func (v Visit) MovedTo(version uint64) Visit {
 	if version > v.Version {
-		v.Version, v.Stale, v.Reads, v.Round.Due = version, 0, slices.Clone(v.Reads), false
+		v.Version, v.Stale, v.Reads, v.Rounds.Due = version, 0, slices.Clone(v.Reads), false
 		for i := range v.Reads {
 			v.Reads[i].Asks = 0
 		}
@@ -205,7 +210,7 @@ func (g Glance) Lasts(now time.Time) bool { return g.Version != 0 && !now.After(
 // at returns a copy of the visit, as of a new request, and the silence before that.
 func (v Visit) at(now time.Time) (_ Visit, quiet time.Duration) {
 	quiet = max(now.Sub(v.Last), 0)
-	v.Last, v.Reads, v.Owed = now, slices.Clone(v.Reads), slices.Clone(v.Owed)
+	v.Last, v.Reads, v.Owed, v.Rounds.Turns = now, slices.Clone(v.Reads), slices.Clone(v.Owed), slices.Clone(v.Rounds.Turns)
 	v.Buffered = max(v.Buffered-quiet, 0)
 	if v.Stale > 0 {
 		v.Stale += quiet

@@ -19,7 +19,7 @@ var lives = []struct {
 	mixed   int
 	stalest time.Duration
 }{
-	{life{name: "polls", leastRest: 4 * second, mostRest: 100 * second, publishes: 5 * minute, plain: true}, 0, 4 * minute},
+	{life{name: "polls", leastRest: 4 * second, mostRest: 100 * second, publishes: 5 * minute, plain: true}, 0, 6 * minute},
 	{life{name: "polls and reads slowly", leastRest: 4 * second, mostRest: 100 * second, publishes: 5 * minute, plain: true, slow: 1}, 0, MaxStale / 2},
 	{life{name: "never rests", leastRest: second / 10, mostRest: 2 * second, publishes: 5 * second, whole: true, plain: true, proxied: true}, 0, 4 * minute},
 	{hard(life{name: "errors and prompts"}), 0, MaxStale},
@@ -112,6 +112,51 @@ func TestACommandForOtherRepositoriesIsNotSplit(t *testing.T) {
 		c.want(1, c.entry(5*second, "a"))
 		c.newest++
 		c.want(1, c.entry(40*second, "b"))
+	}
+}
+
+func TestAPollerMovesThoughItOnceReadMore(t *testing.T) {
+	for _, overlaps := range []bool{false, true} {
+		for _, polled := range [][]string{{"a"}, {"b"}, {"b", "c"}, {"a", "c"}} {
+			c := newClient(t, overlaps)
+			for _, repository := range []string{"a", "b", "c"} {
+				c.entry(time.Millisecond, repository)
+			}
+			c.newest++
+			for range loneRounds + 1 {
+				first := c.entry(4*second, polled[0])
+				for _, repository := range polled[1:] {
+					c.want(first, c.entry(time.Millisecond, repository))
+				}
+			}
+			c.want(2, c.Version)
+		}
+	}
+}
+
+// Whether a visit began with "b" alone or with "a b", its requests then alternate. Only their gaps can show which is a command's first.
+func TestAPollerWithAPauseInEachCommandIsNotMixed(t *testing.T) {
+	for _, row := range []struct {
+		outOfStep   bool
+		rest, pause time.Duration
+		polls       int // for which it may be stale
+	}{
+		{true, Pause, Moment / 5, 5},
+		{true, Pause, 2 * Moment, 80},
+		{false, Pause, 20 * second, 15},
+		{false, Moment, 2 * second, 40},
+	} {
+		c := newClient(t, true)
+		if row.outOfStep {
+			c.entry(0, "b")
+		}
+		for range 3 {
+			c.newest++
+			for range row.polls {
+				c.want(c.entry(row.rest, "a"), c.entry(row.pause, "b"))
+			}
+			c.want(c.newest, c.Version)
+		}
 	}
 }
 
