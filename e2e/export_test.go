@@ -209,7 +209,8 @@ func TestAnExportAfterAPowerCut(t *testing.T) {
 			s.write(fmt.Sprintf("tree/%d/%d", i%10, i), fmt.Sprint(version, " ", i))
 		}
 		s.publish()
-		s.sh("slipway export srv/export --grace 0s; cp disk cut; mount -o loop cut after; diff -r -x .slipway-copy tree after/export/current")
+		// Each cut has its own image, since another test's mount namespace may keep the last one mounted.
+		s.sh("slipway export srv/export --grace 0s; cp disk cut%d; mount -o loop cut%[1]d after; diff -r -x .slipway-copy tree after/export/current", version)
 		s.want(fmt.Sprint(version+1), "slipway export after/export; umount after")
 	}
 }
