@@ -400,7 +400,7 @@ func (s *survey) report() (servers []plan.Server) {
 		}
 		servers = append(servers, plan.Server{
 			Name: server.name(), Origin: server.address != "", Named: server.named, Answered: server.answered(),
-			Err: failure, Working: server.working, Stranger: server.stranger, Clock: server.clock,
+			Err: failure, Whole: server.news.Whole, Working: server.working, Stranger: server.stranger, Clock: server.clock,
 		})
 	}
 	return servers

@@ -50,6 +50,8 @@ type Server struct {
 	// Answered says that it said anything at all, and Err why it wasn't heard in full.
 	Answered bool
 	Err      error
+	// Whole is the newest version that it says it has all of.
+	Whole uint64
 	// Working says that it can still acknowledge publishes.
 	Working bool
 	// Stranger says that its log was left out, since only the online key says that it is a member.

@@ -22,7 +22,7 @@ func (d *decision) describeFirstCheckpoint() {
 	if p.IDsUnknown > 0 {
 		first.IDsFrom = (trust.Epoch(p.Content.Version) + 1) * trust.EpochSize
 	}
-	first.WantsMissed = !d.Stolen && !p.Rekey.AllKeys
+	first.WantsMissed = !d.Stolen && p.Forked == 0 && (d.UpTo == 0 || d.onlyHeardOfLater())
 	first.Recoveries = slices.Clone(d.log.Recoveries)
 	// What was turned down here must not come back with the same checkpoint later.
 	doubted := d.Stolen || len(d.DropOrders) > 0
@@ -78,4 +78,13 @@ func (d *decision) firstHeeded(earlier []checkpoint.Recovery) uint64 {
 		}
 	}
 	return d.believeFrom
+}
+
+// onlyHeardOfLater reports whether there are versions above --up-to, and none is to be had.
+// The admin then gave them up for want of a copy, which a mirror that was missed may have.
+func (d *decision) onlyHeardOfLater() bool {
+	offers := func(s Server) bool { return s.Whole > d.UpTo }
+	backsUp := func(a Account) bool { return a.Unmirrored != nil && last(a.Versions).Number > d.UpTo }
+	return d.plan.Seen > d.UpTo && last(d.own).Version <= d.UpTo &&
+		!slices.ContainsFunc(d.Servers, offers) && !slices.ContainsFunc(d.Accounts, backsUp)
 }
