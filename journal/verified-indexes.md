@@ -44,7 +44,7 @@ librepo takes the first entry that has a free connection, three by default, and 
 | **Repeat the mirrors until they have room for every download (kept)** | With the defaults one mirror has room enough. |
 
 We feared a timeout for each repeat of a frozen mirror, and measured only one. librepo swaps a server that times out with the last entry, and that was the origin, which then gave every package.
-So the list ends with a mirror. If a second mirror times out too, the origin can still come first.
+So the list ends with a mirror. And [each mirror has room for every download](bugs/frozen-mirrors-send-dnf-to-the-origin.md), in case the others freeze.
 
 ## pacman
 

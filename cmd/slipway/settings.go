@@ -52,7 +52,11 @@ func takeEnvironment(cmd *cobra.Command) (err error) {
 			values = strings.FieldsFunc(values[0], func(r rune) bool { return r == ',' || r == '\n' })
 		}
 		for _, value := range values {
-			problem := cmd.Flags().Set(flag.Name, strings.TrimSpace(value))
+			value = strings.TrimSpace(value)
+			if flag.Name == "path" && strings.IndexAny(value, `"'`) == 0 { // as a pattern it would match nothing
+				err = errors.Join(err, fmt.Errorf("$%s begins with a quote, as Docker's --env-file leaves them: take the quotes off", variable))
+			}
+			problem := cmd.Flags().Set(flag.Name, value)
 			if problem != nil && flag.Value.Type() == "bool" {
 				err = errors.Join(err, fmt.Errorf("$%s must be true or false", variable))
 			} else if problem != nil {

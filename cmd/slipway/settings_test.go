@@ -42,6 +42,15 @@ func TestASwitchsVariableSaysWhatItTakes(t *testing.T) {
 	}
 }
 
+func TestAQuotedPatternInAVariableIsRefused(t *testing.T) {
+	for value, refused := range map[string]bool{`"*.iso,*.img"`: true, `*.iso, '*.img'`: true, `*.iso,\"odd*`: false} {
+		t.Setenv("SLIPWAY_PATH", value)
+		if err := takeEnvironment(serverCommand(t, "redirector")); (err != nil) != refused {
+			t.Errorf("%s: %v", value, err)
+		}
+	}
+}
+
 func serverCommand(t *testing.T, name string) *cobra.Command {
 	t.Helper()
 	cmd, _, err := newRoot().Find([]string{name})

@@ -60,6 +60,16 @@ func TestKnownAptThatHoldsALostReleaseCanUpdate(t *testing.T) {
 	testbug.Known(t, "plain-apt-keeps-a-lost-release", fault)
 }
 
+// Such an apt sends no If-Modified-Since, just as one with no lists.
+func TestKnownAptWithoutTheKeyIsToldOfALostRelease(t *testing.T) {
+	s, _ := recoveredSite(t)
+	var fault error
+	if got := s.fresh("/debian/InRelease", "User-Agent: Debian APT-HTTP/1.3 (2.6.1)"); got.code == http.StatusOK {
+		fault = fmt.Errorf("it gets %d, and keeps the lost one for its later date", got.code)
+	}
+	testbug.Known(t, "trusting-apt-keeps-a-lost-index", fault)
+}
+
 func TestNoFileIsOlderThanTheRecoveryBeforeIt(t *testing.T) {
 	s, stamp := recoveredSite(t)
 	at := time.Unix(stamp, 0).UTC().Format(http.TimeFormat)

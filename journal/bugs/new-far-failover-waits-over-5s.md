@@ -82,4 +82,6 @@ The next trace had publishers calling the new leader through a follower, since i
 Three passes so near the limit don't show that it is always met.
 
 **A frozen mirror** made one publish of that seed take 5.5 s with no fault at the origin. A tree with no record reads the head, and asks mirrors first. The others were behind or down.
-In the next run the same read took 1.05 s for the root and 2.4 s for one node. By the code, the silent mirror stays ahead of the origin for objects too. That is not fixed.
+In the next run the same read took 1.05 s for the root and 2.4 s for one node. The silent mirror stayed ahead of the origin for objects too.
+Now a mirror that has been outwaited by a second for a root is asked last for the next 8 s, and a wave of requests follows at once when the last has failed, though an earlier one is still silent.
+`TestAFrozenMirrorDelaysAReadOfWhatOnlyTheOriginHasOnce` took 3.5 to 5.1 s in eight runs, and now takes under 1.2. Leaving such a mirror out of the session was weighed: one lost packet would then send a whole download to the origin.

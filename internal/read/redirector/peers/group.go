@@ -256,7 +256,8 @@ func (g *Group) poll(ctx context.Context, m message) (t tally, _ error) {
 // vote answers a message from any redirector of the group, this one included.
 func (g *Group) vote(m message) (answer, error) {
 	if m.Step == stepCopy {
-		return answer{Floor: g.floor.Version(), All: g.ledger.records()}, nil
+		all, more := g.ledger.records(m.After, m.Room)
+		return answer{Floor: g.floor.Version(), All: all, More: more}, nil
 	}
 	select {
 	case <-g.caughtUp:

@@ -106,17 +106,22 @@ func (l *ledger) glance(key Key) visit.Glance {
 	return l.slots.glance(key)
 }
 
-// records returns every slot.
-func (l *ledger) records() (all []record) {
+// records returns the slots whose keys are above one, in order, until they have taken some room, unless that is 0.
+func (l *ledger) records(after Key, room int) (all []record, more bool) {
 	l.mu.Lock()
-	keys := l.slots.keys()
+	sizes := l.slots.sizesAfter(after)
 	l.mu.Unlock()
-	for _, key := range keys {
-		if s, found := l.peek(key); found {
-			all = append(all, recordOf(key, s))
+	slices.SortFunc(sizes, func(a, b keySize) int { return cmp.Compare(a.key, b.key) })
+	taken := 0
+	for _, next := range sizes {
+		if room > 0 && taken >= room {
+			return all, true
+		}
+		if s, found := l.peek(next.key); found {
+			all, taken = append(all, recordOf(next.key, s)), taken+next.bytes
 		}
 	}
-	return all
+	return all, false
 }
 
 // A record is a slot as it travels. It has ages in place of times, so the redirectors' clocks needn't agree.

@@ -34,6 +34,8 @@ const (
 
 	maxMessage = 256 << 10
 	maxAnswer  = 512 << 20 // for a copy of all the visits
+	// copyRoom keeps a copy, which is several times its slots' size at both ends, from taking much memory.
+	copyRoom   = 4 << 20
 	copyWithin = 30 * time.Second
 	// maxCalls bounds what piles up for a peer that is frozen.
 	maxCalls = 1024
@@ -60,6 +62,9 @@ type message struct {
 	Step   step   `json:"step"`
 	Floor  uint64 `json:"floor,omitempty"`
 	Record record `json:"record,omitzero"`
+	// A copy is of the slots with keys above After, and ends once they have taken Room bytes, unless that is 0.
+	After Key `json:"after,omitempty"`
+	Room  int `json:"room,omitempty"`
 	// Nonce keeps an old answer from passing for a new one.
 	Nonce string `json:"nonce"`
 }
@@ -69,6 +74,8 @@ type answer struct {
 	Refused bool     `json:"refused,omitempty"`
 	Record  record   `json:"record,omitzero"`
 	All     []record `json:"all,omitempty"`
+	// More says that a copy has run out of room.
+	More bool `json:"more,omitempty"`
 	// SeenAt is the URL at which the sender of the message was found. Behind a NAT it can't find itself there.
 	SeenAt string `json:"seen_at,omitempty"`
 }

@@ -110,13 +110,18 @@ func (t *slotTable) forget(at int32) {
 	t.bytes -= slotBytes + len(gone.rest)
 }
 
-// keys leaves out those that could have been forgotten.
-func (t *slotTable) keys() (keys []Key) {
+type keySize struct {
+	key   Key
+	bytes int
+}
+
+// sizesAfter lists the slots whose keys are above one, but for those that could have been forgotten.
+func (t *slotTable) sizesAfter(after Key) (sizes []keySize) {
 	now := time.Since(t.began)
-	for _, f := range t.flat {
-		if now <= f.keepUntil {
-			keys = append(keys, f.key)
+	for i := range t.flat {
+		if f := &t.flat[i]; f.key > after && now <= f.keepUntil {
+			sizes = append(sizes, keySize{f.key, slotBytes + len(f.rest)})
 		}
 	}
-	return keys
+	return sizes
 }

@@ -41,8 +41,8 @@ func TestATableReusesOnlyThePlacesOfSlotsThatAreOver(t *testing.T) {
 				t.Fatalf("key %d has gone by the time of key %d", oldest, key)
 			}
 		}
-		if len(table.flat) > 2*lasting || len(table.places) != len(table.flat) || len(table.keys()) != lasting {
-			t.Errorf("%d slots last, in %d places, with %d keys", len(table.keys()), len(table.flat), len(table.places))
+		if len(table.flat) > 2*lasting || len(table.places) != len(table.flat) || len(table.sizesAfter(0)) != lasting {
+			t.Errorf("%d slots last, in %d places, with %d keys", len(table.sizesAfter(0)), len(table.flat), len(table.places))
 		}
 	})
 }

@@ -65,17 +65,22 @@ func (g *Group) awaitCopies(ctx context.Context, copied <-chan *link) bool {
 }
 
 func (g *Group) copyFrom(ctx context.Context, l *link) error {
-	a, _, err := l.call(ctx, message{Step: stepCopy})
-	if l.isSelf() {
-		return nil
+	for ask := (message{Step: stepCopy, Room: copyRoom}); ; {
+		a, _, err := l.call(ctx, ask)
+		if l.isSelf() {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		for _, r := range a.All {
+			g.ledger.merge(r.Key, r.slot())
+			ask.After = r.Key
+		}
+		if !a.More {
+			return g.floor.Raise(a.Floor)
+		}
 	}
-	if err != nil {
-		return err
-	}
-	for _, r := range a.All {
-		g.ledger.merge(r.Key, r.slot())
-	}
-	return g.floor.Raise(a.Floor)
 }
 
 // greet keeps a connection open and the peer's state known, and spreads a floor that it has missed.
