@@ -58,7 +58,7 @@ var bugs = map[string][]edit{
 	// An unpinned connection always reads the newest version.
 	"forget-the-visit": {{"serve/unpinned.go", "version := v.version", "version := newest.Version"}},
 	// The origin doesn't remember a publish's --id.
-	"forget-the-id": {{"origin/state/requests.go", "if name != \"\" {\n\t\tkey :=", "if false {\n\t\tkey :="}},
+	"forget-the-id": {{"origin/state/requests.go", "range nameKeys(by, name, shared) {", "range nameKeys(by, \"\", shared) {"}},
 	// The last writer wins.
 	"ignore-conflicts": {{"format/manifest/apply.go", "return held.Same(expected) &&", "return true || held.Same(expected) &&"}},
 	// A node gives its own head as the origin's.
