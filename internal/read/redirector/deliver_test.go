@@ -74,6 +74,7 @@ func TestIndexesOutlastAnOriginThatDiesAheadOfTheMirrors(t *testing.T) {
 		s.wantBody("1\n", "/-/latest")
 		s.Publish(testrepo.Files{"a/InRelease": "only at the origin", "a/Packages": testrepo.Binary(1, 1<<20)})
 		settle()
+		s.wantBody("2\n", "/-/latest") // from which there is no going back
 		s.Origin.Stop()
 		for range 2 {
 			settle()

@@ -72,8 +72,8 @@ func (o *offer) take() {
 	_ = o.floor.Raise(o.version()) // it has been reserved, and otherwise the reader gets the floor's
 }
 
-// canServe reports whether the live servers have a version, or all but the indexes that are in stock.
-func (o *offer) canServe(version uint64, live []pool.Holding) bool {
+// hasIndexes reports whether those of a version are at a live server, or in stock.
+func (o *offer) hasIndexes(version uint64, live []pool.Holding) bool {
 	return highest(live) >= version || len(live) > 0 && o.stock.version.Load() == version
 }
 
@@ -160,7 +160,7 @@ func (o *offer) run(ctx context.Context) {
 func (o *offer) next(ctx context.Context, live []pool.Holding) uint64 {
 	current := o.version()
 	allowed := o.stock.allow(ctx, current, max(o.choose(slices.Clone(live), time.Now()), o.floor.Version()), live)
-	if len(live) > 0 && !o.canServe(current, live) {
+	if len(live) > 0 && highest(live) < current { // even with its indexes in stock, its new packages can't be had
 		return highest(live)
 	}
 	return max(allowed, current)

@@ -96,7 +96,7 @@ func (s *statusHandler) tryVisit(ctx context.Context) error {
 		return err
 	}
 	version = max(version, s.offer.version())
-	if live, _ := s.mirrors.Survey(); !s.offer.canServe(version, live) {
+	if live, _ := s.mirrors.Survey(); !s.offer.hasIndexes(version, live) {
 		return fmt.Errorf("no server that answers has version %d", version)
 	}
 	root, err := s.offer.root(ctx, version)

@@ -51,23 +51,31 @@ func TestAPeerThatCanGiveNoIndexFailsItsCheck(t *testing.T) {
 }
 
 func TestAVersionThatNobodyHasTakenIsWithdrawnWhenItsServersFail(t *testing.T) {
-	simulate(t, func(s *site) {
-		s.start()
-		s.wantBody("1", "/a/InRelease", as(1)...)
-		s.release(s.a)
-		settle()
-		if status := s.wantStatus(http.StatusOK, "/healthz").body; !strings.Contains(status, `"version":2`) {
-			t.Errorf("the status is %s", status)
-		}
-		s.a.Stop()
-		s.Origin.Stop()
-		for machine := range 2 {
-			settle()
-			s.wantStatus(http.StatusOK, "/healthz")
-			s.wantBody("1", "/a/InRelease", as(2+machine)...)
-			s.start()
-		}
-	})
+	for name, mirrored := range map[string]bool{"a mirror had it": true, "its indexes are in stock": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(s *site) {
+				s.start()
+				s.wantBody("1", "/a/InRelease", as(1)...)
+				if mirrored {
+					s.release(s.a)
+				} else {
+					s.release()
+				}
+				settle()
+				if status := s.wantStatus(http.StatusOK, "/healthz").body; !strings.Contains(status, `"version":2`) {
+					t.Errorf("the status is %s", status)
+				}
+				s.a.Stop()
+				s.Origin.Stop()
+				for machine := range 2 {
+					settle()
+					s.wantStatus(http.StatusOK, "/healthz")
+					s.wantBody("1", "/a/InRelease", as(2+machine)...)
+					s.start()
+				}
+			})
+		})
+	}
 }
 
 func TestAnEmptyRepositoryIsNoOutage(t *testing.T) {
