@@ -24,7 +24,11 @@ import (
 // DefaultSize is that of the cache.
 const DefaultSize units.Bytes = 2_000_000_000
 
-const shortestSecret, longestSecret = 16, 4096
+const (
+	shortestSecret, longestSecret, mostSecrets = 16, 4096, 2
+	// noSecret stands in the file for that of a peer which has none yet.
+	noSecret = "none"
+)
 
 // Settings are what an operator chooses, in flags or in a config file. docs/redirector.md explains them.
 type Settings struct {
@@ -74,15 +78,16 @@ func LoadSettings(file string) (s Settings, _ error) {
 	return s, nil
 }
 
-// peerSecret checks the peers' URLs, and reads any secret.
-func (s Settings) peerSecret() ([]byte, error) {
+// peerSecrets checks the peers' URLs, and reads any secrets. With several, the peers can change to another one at a time.
+func (s Settings) peerSecrets() (secrets [][]byte, _ error) {
 	const makeOne = "make a file with \"openssl rand -hex 32\", and give every redirector a copy"
 	for _, peer := range s.Peers {
 		if err := trust.CheckURL(peer); err != nil {
 			return nil, fail.As(fail.ErrUsage, "--peer: %w", err)
 		}
 		if s.PeerSecret == "" && serverset.IsPlain(peer) && !isPrivate(peer) {
-			return nil, fail.As(fail.ErrUsage, "--peer %s: anyone on the way could answer for it. Use https://, or --peer-secret FILE: %s", peer, makeOne)
+			return nil, fail.As(fail.ErrUsage, "--peer %s: anyone on the way could answer for it. Use https://, or --peer-secret FILE: %s. "+
+				"While any peer runs without one, add the line %q to it", peer, makeOne, noSecret)
 		}
 	}
 	if s.PeerSecret == "" {
@@ -97,11 +102,19 @@ func (s Settings) peerSecret() ([]byte, error) {
 	if err != nil {
 		return nil, fail.As(fail.ErrUsage, "--peer-secret: %w", err)
 	}
-	secret := bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
-	if len(secret) < shortestSecret || len(text) > longestSecret {
-		return nil, fail.As(fail.ErrUsage, "--peer-secret %s must have %d to %d bytes: %s", s.PeerSecret, shortestSecret, longestSecret, makeOne)
+	secrets = bytes.Fields(bytes.TrimPrefix(text, []byte("\uFEFF")))
+	sound := len(secrets) > 0 && len(secrets) <= mostSecrets && len(text) <= longestSecret
+	for i, secret := range secrets {
+		if string(secret) == noSecret {
+			secrets[i] = nil
+		} else if len(secret) < shortestSecret {
+			sound = false
+		}
 	}
-	return secret, nil
+	if !sound {
+		return nil, fail.As(fail.ErrUsage, "--peer-secret %s must have one or two lines, each a word of %d characters or more: %s", s.PeerSecret, shortestSecret, makeOne)
+	}
+	return secrets, nil
 }
 
 // isPrivate reports whether a URL has an address that no other network routes, and no name that DNS could be made to lie about.

@@ -48,7 +48,7 @@ func simulateThree(t *testing.T, test func(*site, []*door)) {
 		doors := []*door{s.door, s.newDoor(), s.newDoor()}
 		for _, d := range doors {
 			d.config.Peers = []string{doors[0].url, doors[1].url, doors[2].url}
-			d.config.PeerSecret = secretFile(t, "what the three know\n")
+			d.config.PeerSecret = secretFile(t, "what-the-three-know\n")
 			d.config.PeerClient = &http.Client{Transport: betweenDoors{s.client.Transport, d, doors}}
 			d.start()
 			defer func() { d.stop() }()
@@ -115,7 +115,7 @@ func secretFile(t *testing.T, text string) string {
 }
 
 func TestWhoeverAnswersAtAPeersURLNeedsTheSecret(t *testing.T) {
-	for secret, want := range map[string]int{"\uFEFFwhat the three know\r\n": http.StatusOK, "what an impostor guesses": http.StatusServiceUnavailable} {
+	for secret, want := range map[string]int{"\uFEFFwhat-the-three-know\r\n": http.StatusOK, "what-an-impostor-guesses": http.StatusServiceUnavailable} {
 		simulateThree(t, func(_ *site, doors []*door) {
 			doors[1].config.PeerSecret = secretFile(t, secret)
 			doors[1].start()
@@ -125,6 +125,22 @@ func TestWhoeverAnswersAtAPeersURLNeedsTheSecret(t *testing.T) {
 			doors[1].wantStatus(want, "/a/InRelease", as(1)...)
 		})
 	}
+}
+
+func TestPeersChangeTheirSecretOneAtATime(t *testing.T) {
+	const old, next = "what-the-three-know\n", "what-they-will-know\n"
+	simulateThree(t, func(_ *site, doors []*door) {
+		for _, text := range []string{"none\n" + old, "none", next + "none", next} {
+			for i, d := range doors {
+				d.stop()
+				doors[(i+1)%3].wantBody("1", "/a/InRelease", as(1)...)
+				d.config.PeerSecret = secretFile(t, text)
+				d.start()
+				time.Sleep(time.Second)
+				d.wantBody("1", "/a/InRelease", as(1)...)
+			}
+		}
+	})
 }
 
 func TestTwoOfThreeGoOnThoughNoneCanReachItself(t *testing.T) {

@@ -27,6 +27,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,7 +80,7 @@ type Redirector struct {
 func Open(c Config) (_ *Redirector, err error) {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	paths, errPaths := c.pathRules()
-	secret, errPeers := c.peerSecret()
+	secrets, errPeers := c.peerSecrets()
 	if err := cmp.Or(errPaths, errPeers); err != nil {
 		return nil, err
 	}
@@ -88,6 +89,9 @@ func Open(c Config) (_ *Redirector, err error) {
 		if geo, err = pool.OpenGeoIP(c.GeoIP); err != nil {
 			return nil, fail.As(fail.ErrUsage, "--geoip %s: %w", c.GeoIP, err)
 		}
+	}
+	if slices.ContainsFunc(secrets, func(secret []byte) bool { return secret == nil }) {
+		c.Logger.Warn("peers need no secret: once all have this file, take the line out", "file", c.PeerSecret, "line", noSecret)
 	}
 	r := &Redirector{Config: c}
 	dir, err := r.openCache()
@@ -120,7 +124,7 @@ func Open(c Config) (_ *Redirector, err error) {
 		CacheListFile: filepath.Join(dir, "caches"),
 	})
 	r.group = peers.New(peers.Config{
-		URLs: c.Peers, Repository: c.Repository.RootKey, Secret: secret,
+		URLs: c.Peers, Repository: c.Repository.RootKey, Secrets: secrets,
 		Floor: floor, VisitsFile: filepath.Join(dir, "visits"), HTTPClient: cmp.Or(c.PeerClient, newPeerClient()),
 	})
 	r.offer = newOffer(r.server, r.mirrors, floor, newStock(r.cache, c.Logger), c.Logger)

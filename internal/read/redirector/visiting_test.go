@@ -121,6 +121,7 @@ func TestAFileAndItsSignatureAgreeInEitherOrder(t *testing.T) {
 			first := s.get("/"+pair[0], "User-Agent", wget).body
 			s.replace(time.Now().String(), files...)
 			time.Sleep(20 * time.Second)
+			s.wantBody("one", "/iso/x.iso", "User-Agent", wget)
 			s.wantBody(first, "/"+pair[1], "User-Agent", wget)
 		}
 		s.replace("new", "c.iso", "c.iso.sig")

@@ -37,9 +37,9 @@ type Config struct {
 	URLs []string
 	// Repository tells groups apart.
 	Repository string
-	// Secret, if any, is what they all know.
-	Secret []byte
-	Floor  *Floor
+	// Secrets, if there are any, are those of which a peer must know one. Anybody knows an empty one.
+	Secrets [][]byte
+	Floor   *Floor
 	// VisitsFile is where recent visits are kept.
 	VisitsFile string
 	HTTPClient *http.Client
@@ -275,6 +275,7 @@ func (g *Group) vote(m message) (answer, error) {
 	case stepWrite:
 		if s, taken = g.ledger.accept(m.Record.Key, m.Record.Promised, m.Record.slot()); taken {
 			g.log.append(recordOf(m.Record.Key, s))
+			s = slot{} // the sender has it
 		}
 	case stepRaise:
 	default:

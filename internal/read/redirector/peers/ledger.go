@@ -57,15 +57,6 @@ func (l *ledger) nextCount(above uint64) uint64 {
 
 // promise returns a key's slot, and reports whether it will now refuse ballots before b.
 func (l *ledger) promise(key Key, b ballot) (slot, bool) {
-	return l.update(key, b, func(*slot) {})
-}
-
-// accept writes a visit, unless a later ballot has been promised.
-func (l *ledger) accept(key Key, b ballot, value slot) (slot, bool) {
-	return l.update(key, b, func(s *slot) { s.accepted, s.visit, s.writers = b, value.visit, value.writers })
-}
-
-func (l *ledger) update(key Key, b ballot, write func(*slot)) (slot, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.count = max(l.count, b.Count)
@@ -74,9 +65,21 @@ func (l *ledger) update(key Key, b ballot, write func(*slot)) (slot, bool) {
 		return s, false
 	}
 	s.promised = b
-	write(&s)
-	l.slots.put(key, s)
+	l.slots.promise(key, b)
 	return s, true
+}
+
+// accept writes a visit, unless a later ballot has been promised.
+func (l *ledger) accept(key Key, b ballot, value slot) (slot, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.count = max(l.count, b.Count)
+	if promised := l.slots.promised(key); promised.after(b) {
+		return slot{promised: promised}, false
+	}
+	value.promised, value.accepted = b, b
+	l.slots.put(key, value)
+	return value, true
 }
 
 // merge takes in another redirector's slot.

@@ -88,7 +88,7 @@ type links struct {
 	all        []*link
 	client     *http.Client
 	repository string
-	secret     []byte
+	secrets    [][]byte
 	private    *ecdh.PrivateKey
 	self       identity
 	// open lasts until the group stops. Calls outlast the round that made them, so that the slower peers get every write too.
@@ -110,13 +110,20 @@ type link struct {
 // An acquaintance is one run of a peer.
 type acquaintance struct {
 	identity identity
-	key      []byte
 	url      string
+	// keys has one for each secret, and taken is the place of the last that the peer took.
+	keys  []pairKey
+	taken atomic.Int32
 }
+
+type pairKey []byte
 
 func newLinks(c Config) *links {
 	private, _ := ecdh.X25519().GenerateKey(rand.Reader) // never fails
-	ls := &links{client: c.HTTPClient, repository: c.Repository, secret: c.Secret, private: private, self: identity(hex.EncodeToString(private.PublicKey().Bytes()))}
+	ls := &links{client: c.HTTPClient, repository: c.Repository, secrets: c.Secrets, private: private, self: identity(hex.EncodeToString(private.PublicKey().Bytes()))}
+	if len(ls.secrets) == 0 {
+		ls.secrets = [][]byte{nil}
+	}
 	ls.open, ls.close = context.WithCancel(context.Background())
 	for _, url := range c.URLs {
 		url = strings.TrimRight(url, "/")
@@ -183,14 +190,27 @@ func (l *link) call(ctx context.Context, m message) (a answer, from identity, er
 	return a, peer.identity, err
 }
 
-func (l *link) send(ctx context.Context, peer *acquaintance, m message) (a answer, _ error) {
+// send tries each key in turn, while the peer knows none.
+func (l *link) send(ctx context.Context, peer *acquaintance, m message) (a answer, err error) {
+	first := int(peer.taken.Load())
+	for i := range peer.keys {
+		at := (first + i) % len(peer.keys)
+		if a, err = l.sendUnder(ctx, peer.keys[at], m); !errors.Is(err, errStranger) {
+			peer.taken.Store(int32(at))
+			break
+		}
+	}
+	return a, err
+}
+
+func (l *link) sendUnder(ctx context.Context, key pairKey, m message) (a answer, _ error) {
 	m.Nonce = rand.Text()
 	body, _ := json.Marshal(m) // fails only for a type that it can't write
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, l.url+PathMessage, bytes.NewReader(body))
 	if err != nil {
 		return a, err
 	}
-	mac := peer.sign(string(l.self), body)
+	mac := key.sign(string(l.self), body)
 	request.Header.Set(headerFrom, string(l.self))
 	request.Header.Set(headerMAC, mac)
 	request.Header["Idempotency-Key"] = nil // so net/http sends it again if an idle connection has closed
@@ -198,7 +218,7 @@ func (l *link) send(ctx context.Context, peer *acquaintance, m message) (a answe
 	if err != nil {
 		return a, err
 	}
-	if !peer.signed(mac, body, header) {
+	if !key.signed(mac, body, header) {
 		return a, errors.New("its answer has the wrong signature")
 	}
 	err = json.Unmarshal(body, &a)
@@ -257,8 +277,12 @@ func (l *link) meet(id identity) error {
 	if err != nil {
 		return err
 	}
-	key := sha256.Sum256(slices.Concat(shared, []byte(l.repository), l.secret))
-	l.peer.Store(&acquaintance{id, key[:], l.url})
+	peer := &acquaintance{identity: id, url: l.url}
+	for _, secret := range l.secrets {
+		key := sha256.Sum256(slices.Concat(shared, []byte(l.repository), secret))
+		peer.keys = append(peer.keys, key[:])
+	}
+	l.peer.Store(peer)
 	if id == l.self {
 		l.leadsHere.Store(true)
 	}
@@ -266,15 +290,15 @@ func (l *link) meet(id identity) error {
 }
 
 // sign returns the HMAC of a body. The context of a message is its sender, and that of an answer is the message's HMAC.
-func (a *acquaintance) sign(context string, body []byte) string {
-	mac := hmac.New(sha256.New, a.key)
+func (k pairKey) sign(context string, body []byte) string {
+	mac := hmac.New(sha256.New, k)
 	mac.Write([]byte(context + "\n"))
 	mac.Write(body)
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
-func (a *acquaintance) signed(context string, body []byte, h http.Header) bool {
-	return hmac.Equal([]byte(a.sign(context, body)), []byte(h.Get(headerMAC)))
+func (k pairKey) signed(context string, body []byte, h http.Header) bool {
+	return hmac.Equal([]byte(k.sign(context, body)), []byte(h.Get(headerMAC)))
 }
 
 // recognise returns the peer that has an identity. If none is known to, it asks them all who they are.
@@ -310,7 +334,11 @@ func (g *Group) ServeMessage(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxMessage))
 	from := r.Header.Get(headerFrom)
 	peer := g.links.recognise(identity(from))
-	if err != nil || peer == nil || !peer.signed(from, body, r.Header) {
+	at := -1
+	if err == nil && peer != nil {
+		at = slices.IndexFunc(peer.keys, func(key pairKey) bool { return key.signed(from, body, r.Header) })
+	}
+	if at < 0 {
 		http.Error(w, "this is for the redirectors that --peer names", http.StatusForbidden)
 		return
 	}
@@ -325,6 +353,6 @@ func (g *Group) ServeMessage(w http.ResponseWriter, r *http.Request) {
 	}
 	a.SeenAt = peer.url
 	body, _ = json.Marshal(a) // fails only for a type that it can't write
-	w.Header().Set(headerMAC, peer.sign(r.Header.Get(headerMAC), body))
+	w.Header().Set(headerMAC, peer.keys[at].sign(r.Header.Get(headerMAC), body))
 	_, _ = w.Write(body) // the caller has left
 }

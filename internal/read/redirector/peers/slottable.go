@@ -69,6 +69,24 @@ func (t *slotTable) get(key Key) (_ slot, found bool) {
 	return slot{promised: f.promised, accepted: f.accepted, writers: rest.Writers, visit: v}, true
 }
 
+func (t *slotTable) promised(key Key) ballot {
+	if at, found := t.places[key]; found {
+		return t.flat[at].promised
+	}
+	return ballot{}
+}
+
+// promise changes only that of a slot, which spares encoding the rest.
+func (t *slotTable) promise(key Key, b ballot) {
+	at, found := t.places[key]
+	if !found {
+		t.put(key, slot{promised: b})
+		return
+	}
+	f := &t.flat[at]
+	f.promised, f.keepUntil = b, max(f.keepUntil, time.Since(t.began)+keepFor)
+}
+
 func (t *slotTable) put(key Key, s slot) {
 	now := time.Since(t.began)
 	f := flatSlot{key: key, promised: s.promised, accepted: s.accepted, keepUntil: now + keepFor}

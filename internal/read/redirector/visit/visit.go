@@ -227,8 +227,10 @@ func (v Visit) changed(r Request, offer Offer) (paths []string) {
 	if offer.Version <= v.Version {
 		return nil
 	}
+	// A file is given in its newest form, whatever other files have been. One that has no newer form needs no move.
+	isNewer := r.Role == File && offer.Differs(r.Path, v.Version)
 	for _, read := range v.Reads {
-		if (read.Role != File || r.Role != File) && (read.Path == anything || offer.Differs(read.Path, v.Version)) {
+		if (read.Role != File || !isNewer) && (read.Path == anything || offer.Differs(read.Path, v.Version)) {
 			paths = append(paths, read.Path)
 		}
 	}
