@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The service guessed that 5 s of silence ended a refresh.
 
-**Fix.** It counts the requests for each source's database. A refresh asks once for each, so none is under way when the counts are level, and only then does the version move. Uneven counts are given up after ten minutes.
+**Fix.** It counts the requests for each source's database. A refresh asks once for each, so none is under way when the counts are level, and only then does the version move. Uneven counts are given up after ten minutes. A tester [broke that](pacman-service-mixes-once-a-source-was-left-out.md), and the counts became a list of what each refresh still owes.
 
 **Test.** `TestOneRefreshThroughTheServiceGetsOneVersion`. Its step that wanted a newer version after a pause of 10 s asserted this bug, and now wants the same one.
 

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
@@ -32,7 +33,7 @@ const (
 // libalpmServer is the only server of a source for programs that go round pacman's wrapper.
 // It does the wrapper's work as their requests arrive, and sends only verified bytes.
 type libalpmServer struct {
-	sourcesDir string
+	sourcesDir, configFile string
 	// dbPath has the system's databases and pins, which the server goes by.
 	dbPath string
 	idle   *time.Timer
@@ -41,7 +42,8 @@ type libalpmServer struct {
 	run       *Run
 	sources   map[string]*libalpmSource
 	refreshes map[string]*refreshes // by Source.RepoID
-	active    int
+	// active counts the requests under way, also those that wait for mu.
+	active atomic.Int32
 }
 
 type libalpmSource struct {
@@ -56,6 +58,9 @@ type libalpmSource struct {
 		at      time.Time
 	}
 }
+
+// besideKey is that of whether a request came while another was being answered, in its context.
+type besideKey struct{}
 
 // sentKey is that of a connection's sent in its requests' contexts.
 type sentKey struct{}
@@ -73,7 +78,7 @@ func (r *Run) Libalpm(ctx context.Context, sourcesDir, configFile string, listen
 	if err != nil {
 		return err
 	}
-	s := newLibalpmServer(r, sourcesDir, config.PinDir("", ""))
+	s := newLibalpmServer(r, sourcesDir, configFile, config.PinDir("", ""))
 	server := &http.Server{Handler: s.routes(), ReadHeaderTimeout: headerTimeout, ConnContext: withSent}
 	var idle <-chan time.Time
 	if onDemand {
@@ -89,9 +94,9 @@ func (r *Run) Libalpm(ctx context.Context, sourcesDir, configFile string, listen
 	return errors.Join(err, server.Shutdown(ctx))
 }
 
-func newLibalpmServer(r *Run, sourcesDir, dbPath string) *libalpmServer {
+func newLibalpmServer(r *Run, sourcesDir, configFile, dbPath string) *libalpmServer {
 	return &libalpmServer{
-		sourcesDir: sourcesDir, dbPath: dbPath, idle: time.NewTimer(longestRefresh),
+		sourcesDir: sourcesDir, configFile: configFile, dbPath: dbPath, idle: time.NewTimer(longestRefresh),
 		run: r, sources: map[string]*libalpmSource{}, refreshes: map[string]*refreshes{},
 	}
 }
@@ -103,8 +108,14 @@ func (s *libalpmServer) routes() http.Handler {
 }
 
 func (s *libalpmServer) answer(w http.ResponseWriter, r *http.Request) {
-	defer s.begin()()
-	err := s.send(w, r)
+	beside := s.active.Add(1) > 1
+	s.idle.Stop()
+	defer func() {
+		if s.active.Add(-1) == 0 {
+			s.idle.Reset(longestRefresh)
+		}
+	}()
+	err := s.send(w, r.WithContext(context.WithValue(r.Context(), besideKey{}, beside)))
 	switch {
 	case err == nil:
 		return
@@ -117,21 +128,6 @@ func (s *libalpmServer) answer(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}
 	s.run.warn(r.PathValue("source"), err) // pacman shows only the status
-}
-
-// begin counts a request as under way until end is called.
-func (s *libalpmServer) begin() (end func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.active++
-	s.idle.Stop()
-	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.active--; s.active == 0 {
-			s.idle.Reset(longestRefresh)
-		}
-	}
 }
 
 func (s *libalpmServer) send(w http.ResponseWriter, r *http.Request) error {
@@ -250,10 +246,26 @@ func (s *libalpmServer) refresh(ctx context.Context, source *libalpmSource, db p
 	if s.refreshes[repo] == nil {
 		s.refreshes[repo] = &refreshes{}
 	}
-	if s.refreshes[repo].ask(source.Name, names, time.Now()) {
+	if pinned, _ := source.folder.Read(db.pinFile()); pinned.Version > s.run.chosen[repo] { // by the wrapper
+		s.refreshes[repo].supersede()
+	}
+	if s.refreshes[repo].ask(source.Name, s.laterSources(source.Name, names), ctx.Value(besideKey{}).(bool), time.Now()) {
 		delete(s.run.chosen, repo)
 	}
 	return s.run.newest(ctx, source.Source, source.folder, wants)
+}
+
+// laterSources returns those of a repository's sources that pacman's config has after one.
+// If it lacks that one, the program has a config of its own, in which any may follow.
+func (s *libalpmServer) laterSources(source string, all []string) []string {
+	var order []string
+	if config, err := setup.ReadPacmanConfig("/", s.configFile); err == nil {
+		for _, included := range config.Pins {
+			order = append(order, filepath.Base(included.SourceDir))
+		}
+	}
+	at := slices.Index(order, source)
+	return slices.DeleteFunc(all, func(name string) bool { return name == source || at >= 0 && slices.Index(order, name) < at })
 }
 
 // sendFile gives no time, or pacman would keep a database that is dated later.

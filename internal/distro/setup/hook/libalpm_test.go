@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +20,7 @@ import (
 // simulateLibalpm serves the sources "core" and "extra". The test gets a function that returns a path's status and body.
 func simulateLibalpm(t *testing.T, test func(t *testing.T, repo *testrepo.Repo, get func(path string) (int, string))) {
 	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
-		s := newLibalpmServer(NewRun(io.Discard, nil), t.TempDir(), t.TempDir())
+		s := newLibalpmServer(NewRun(io.Discard, nil), t.TempDir(), "", t.TempDir())
 		for _, name := range []string{"core", "extra"} {
 			dir := filepath.Join(s.sourcesDir, name)
 			testrepo.Must(0, os.Mkdir(dir, 0o755))
@@ -132,4 +134,23 @@ func TestTheServiceMovesOnAsSoonAsItsVersionExpires(t *testing.T) {
 			t.Errorf("a package that hasn't changed gives %d: %s", got, body)
 		}
 	})
+}
+
+func TestARefreshThatLeavesASourceOutPutsNoLaterOneOutOfStep(t *testing.T) {
+	later := map[string][]string{"testing": {"core", "extra"}, "core": {"extra"}}
+	var r refreshes
+	now := time.Now()
+	// The first source of each refresh may move, and no other. A leading + marks a request that overlaps the one before.
+	for _, refresh := range []string{"core extra", "testing core extra", "testing core extra", "extra", "extra +testing +core", "testing core extra"} {
+		for i, request := range strings.Fields(refresh) {
+			source, beside := strings.CutPrefix(request, "+")
+			if moves := r.ask(source, slices.Clone(later[source]), beside, now); moves != (i == 0) {
+				t.Errorf("in %q, %s moves: %v", refresh, source, moves)
+			}
+		}
+	}
+	r.ask("core", []string{"extra"}, false, now) // and is interrupted
+	if r.supersede(); !r.ask("core", []string{"extra"}, false, now) {
+		t.Error("a refresh stays below the wrapper's pin")
+	}
 }

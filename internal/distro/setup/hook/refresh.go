@@ -1,7 +1,6 @@
 package hook
 
 import (
-	"maps"
 	"slices"
 	"time"
 )
@@ -10,23 +9,40 @@ import (
 const longestRefresh = 10 * time.Minute
 
 // refreshes follows the programs that are fetching one repository's databases through the service. Nothing in a request
-// says which program made it, but each refresh asks once for each source. So none is under way when the counts are level.
+// says which program made it, but each refresh asks once for each source, in the order of pacman's config or all at once.
 type refreshes struct {
-	counts      map[string]int // by source, since the version was chosen
-	chosen, met time.Time      // when that was, and the latest request
+	open        [][]string // the sources that each has yet to ask for, oldest first
+	latest      []string   // those that the newest has asked for
+	chosen, met time.Time  // when the version was chosen, and the last request came
 }
 
-// ask counts a request for one source's database, and reports whether it may be of a newer version than the last.
-func (r *refreshes) ask(source string, all []string, now time.Time) (moves bool) {
-	most := slices.Max(append(slices.Collect(maps.Values(r.counts)), 0))
-	level := !slices.ContainsFunc(all, func(name string) bool { return r.counts[name] < most })
-	begins := r.counts[source] == most
-	// A program that uses only some of the sources never levels the counts.
-	moves = level || now.Sub(r.met) > longestRefresh || begins && now.Sub(r.chosen) > longestRefresh
-	if moves {
-		r.counts, r.chosen = map[string]int{}, now
+// supersede lets the next refresh move, whatever is under way.
+func (r *refreshes) supersede() { r.chosen = time.Time{} }
+
+// ask notes a request for one source's database, and reports whether it may be of a newer version than the last.
+// A refresh that begins with this source goes on to those in later. beside says that another request is being answered.
+func (r *refreshes) ask(source string, later []string, beside bool, now time.Time) (moves bool) {
+	if now.Sub(r.met) > longestRefresh {
+		r.open = nil
 	}
-	r.counts[source]++
 	r.met = now
+	at := slices.IndexFunc(r.open, func(owed []string) bool { return slices.Contains(owed, source) })
+	if at >= 0 {
+		if r.open[at] = slices.DeleteFunc(r.open[at], func(name string) bool { return name == source }); len(r.open[at]) == 0 {
+			r.open = slices.Delete(r.open, at, at+1)
+		}
+	}
+	if at >= 0 || beside && len(r.latest) > 0 && !slices.Contains(r.latest, source) {
+		r.latest = append(r.latest, source)
+		return false
+	}
+	// A program that leaves out a later source never ends its refresh.
+	moves = len(r.open) == 0 || now.Sub(r.chosen) > longestRefresh
+	if moves {
+		r.open, r.chosen = nil, now
+	}
+	if r.latest = []string{source}; len(later) > 0 {
+		r.open = append(r.open, later)
+	}
 	return moves
 }
