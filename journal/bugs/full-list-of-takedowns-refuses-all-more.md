@@ -14,4 +14,4 @@ State: partly fixed (the limit is now about 20,000 orders)
 
 **Cost.** Readers of those files get a 451 with no reason.
 
-**What remains.** About 20,000 orders fill the note with no reasons at all. More needs a format that released readers can't read.
+**What remains.** About 20,000 orders fill the note with no reasons at all. More needs a format that released readers can't read. `TestKnownTheListOfTakedownsHasNoEnd` shows that.

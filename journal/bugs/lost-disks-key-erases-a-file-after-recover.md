@@ -29,4 +29,4 @@ A late revocation or takedown now counts only with its warrant, and the code tha
 
 **Cost.** A true act with no warrant, which the recovery missed, must be given again. That is one from before 0.8.0, or a revocation that a full checkpoint had no room to sign.
 
-**What remains.** Names of tags and of write-once files have no warrants, since publishers make them by the thousand. To ignore them would let a lost version's name take other bytes. `--stolen` and `rotate` end that week.
+**What remains.** Names of tags and of write-once files have no warrants, since publishers make them by the thousand. To ignore them would let a lost version's name take other bytes. `--stolen` and `rotate` end that week. `TestKnownARetiredKeyUsesUpNoTagsName` shows that.

@@ -14,4 +14,4 @@ State: partly fixed (not before an old node is heard)
 
 **Cost.** A call to each running old node every 15 s.
 
-**What remains.** The stage can land before any old node is heard. A revision comes back only from a node that knows it to be committed, and that the origin calls: a tar has none. So additions still wait for a silent node.
+**What remains.** The stage can land before any old node is heard. A revision comes back only from a node that knows it to be committed, and that the origin calls: a tar has none. So additions still wait for a silent node. `TestKnownAStageLandsOnlyWithWhatOldNodesAddedToIt` shows that.

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // inNextEpoch returns a copy of the state under the key of a recovery.
@@ -130,4 +131,14 @@ func TestARetiredKeyHasNoSayAfterATheftOrARotation(t *testing.T) {
 		f.must(Command{Witness: thief.Checkpoint().Signed().Note})
 		f.must(f.change(builder, ""))
 	}
+}
+
+func TestKnownTheListOfTakedownsHasNoEnd(t *testing.T) {
+	f := newFixture(t)
+	f.must(Command{Raise: Version9})
+	var orders []trust.Order
+	for id := range uint64(50_000) {
+		orders = append(orders, trust.Order{ID: id + 1, File: object.Sum(fmt.Append(nil, id)), Reason: "law", Versions: []uint64{1}})
+	}
+	testbug.Known(t, "full-list-of-takedowns-refuses-all-more", f.signOrders(orders))
 }

@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -76,4 +77,12 @@ func TestKnownADropThatNothingRecordsOutlastsARecovery(t *testing.T) {
 	lost.do(state.Command{Drop: &control.StageDrop{Name: "s", Through: 1}})
 	after := onBackup(backup).recovered(t)
 	testbug.Known(t, "v6-dropped-stage-returns", faultIf(numbersOf(after.Stages().Find("s")) != "[]", "the stage is back, though suspended"))
+}
+
+func TestKnownARecoveryWithOutdatedListsSignsNoSecondListOfANumber(t *testing.T) {
+	backup := newOrigin(true).publish()
+	rotated := backup.clone().rotate()
+	after := onBackup(backup).withListsOf(backup).recovered(t)
+	differs := !bytes.Equal(after.Chain().Note(2), rotated.Chain().Note(2))
+	testbug.Known(t, "recovery-that-misses-a-rotation-strands-readers", faultIf(differs, "readers of the first can't follow"))
 }

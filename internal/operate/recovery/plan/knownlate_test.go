@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
@@ -31,4 +32,15 @@ func TestKnownAnIDFromBeforeThoseOfACheckpointDoesNotLandAgain(t *testing.T) {
 	}).recovered(t)
 	lands := after.fateOf(id) == state.Dropped && after.CheckNewName(id, after.Head().Stamp) == nil
 	testbug.Known(t, "046-id-lands-twice-after-recover", faultIf(lands, "it lands again at once"))
+}
+
+func TestKnownARetiredKeyUsesUpNoTagsName(t *testing.T) {
+	lost := newOrigin(true).publish()
+	after := onBackup(lost).recovered(t)
+	thief := lost.clone().publish().tagged("stable", 2)
+	for _, c := range after.LateCommands(thief.Checkpoint().Position(), must(thief.Contents())) {
+		after.do(c)
+	}
+	tagged := after.Apply(state.Command{By: admin, Tag: &control.Tagging{Name: "stable", Version: after.Head().Version}})
+	testbug.Known(t, "lost-disks-key-erases-a-file-after-recover", tagged.Err)
 }
