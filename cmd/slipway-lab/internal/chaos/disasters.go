@@ -39,6 +39,9 @@ var disasters = []disaster{
 	{"unsaved", []int{1, 3}, drillRetention, (*drill).recoverUnsavedTakedown},
 	{"old-disk", []int{1, 3}, drillRetention, (*drill).startOnBackups},
 	{"left-behind", []int{3, 5}, drillRetention, (*drill).leaveNodesBehind},
+	{"missed-mirror", []int{1, 3}, drillRetention, (*drill).returnFromMirror},
+	{"missed-twice", []int{1, 3}, drillRetention, (*drill).returnTwice},
+	{"missed-nodes", []int{3, 5}, drillRetention, (*drill).returnFromNodes},
 	{"origin-down", []int{3}, drillRetention, (*drill).loseOrigin},
 }
 
