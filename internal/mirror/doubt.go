@@ -43,6 +43,9 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 			resolved()
 		}
 	})
+	if m.sources.fixed != nil {
+		beside.Go(func() { m.learnBound(ctx, m.nextHeartbeat(), func() {}) })
+	}
 	for retry := (backoff{longest: 10 * time.Second}); inDoubt(); retry.pause(ctx) {
 		if bound, ok := m.witnesses.vouch(ctx, held); ok {
 			m.boundFloor(bound)
@@ -65,6 +68,20 @@ func (m *Mirror) learnBound(ctx context.Context, ask func(context.Context) (uint
 			return
 		}
 		failed()
+	}
+}
+
+// nextHeartbeat gives the origin's newest version, once a heartbeat has followed another and is dated after now.
+// So any one source that is in touch will do, though the others are down.
+func (m *Mirror) nextHeartbeat() func(context.Context) (uint64, bool) {
+	began := time.Now()
+	var first time.Time
+	return func(context.Context) (uint64, bool) {
+		beat := m.board.State().Heartbeat
+		if first.IsZero() {
+			first = beat.Time
+		}
+		return beat.Version, beat.Time.After(first) && beat.Time.After(began)
 	}
 }
 

@@ -11,11 +11,11 @@ import (
 // follow them, since after a recovery the file may be the newer of the two. The list has
 // only plain addresses, which a repository with public URLs doesn't want used.
 func (s *sources) setOrigins(listed []string) {
-	if len(s.repo.PublicURLs) > 0 {
-		listed = nil
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.members = len(listed); len(s.repo.PublicURLs) > 0 {
+		listed = nil
+	}
 	if s.fixed != nil || (s.originNodes != nil && slices.Equal(listed, s.listed)) {
 		return
 	}

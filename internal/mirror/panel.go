@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -71,8 +72,8 @@ func (s *sources) panelWith(peers []string) panel {
 	case s.fixed != nil: // any one may be all that is left to give it versions
 		p.origin = []jury{{urls: configured, toTell: 1, toVouch: len(configured)}}
 		return p
-	case len(listed) == 0:
-		p.origin = []jury{majorityOf(configured, len(configured))}
+	case len(listed) == 0: // origin_urls may still have the fronts of nodes that have left
+		p.origin = []jury{majorityOf(configured, min(len(configured), cmp.Or(s.members, len(configured))))}
 	default: // repo.toml has other names for the same nodes, or nodes that have left
 		p.origin = []jury{majorityOf(listed, len(listed)), majorityOf(configured, len(listed))}
 	}
@@ -88,7 +89,10 @@ func (p panel) urls() []string { return slices.Sorted(maps.Keys(p.clients)) }
 
 // told returns the highest version that /latest may name, given the highest that each witness has been told of.
 func (p panel) told(knows map[string]uint64) uint64 {
-	version := p.peers.told(knows)
+	return max(p.peers.told(knows), p.originTold(knows))
+}
+
+func (p panel) originTold(knows map[string]uint64) (version uint64) {
 	for _, nodes := range p.origin {
 		version = max(version, nodes.told(knows))
 	}

@@ -42,6 +42,7 @@ func (w *witnesses) reviewPledge(ctx context.Context) (stands bool) {
 	pledge, version, peers := w.saved.Pledge, w.version, w.panel.peers
 	outage := w.panel.clients != nil && !w.panel.originHasQuorum(answers)
 	over := w.panel.originHasQuorum(func(url string) bool { return w.knows[url] > 0 && answers(url) })
+	over = over || pledge != nil && w.panel.originTold(w.knows) > pledge.Version
 	possible := len(peers.urls) > 0 && peers.hasQuorum(answers) && w.floor.told.Load() == version
 	w.mu.Unlock()
 

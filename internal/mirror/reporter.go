@@ -81,12 +81,13 @@ func (r *reporter) send(ctx context.Context, report wire.Watermark) (err error) 
 		r.delivered = report
 	}
 	url := r.witness.String()
+	answered := err == nil || isNoWitness(err) && r.sources.isOrigin(url) // a peer that is no witness is replaced
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.saved.ID != r.names[0] || (err != nil && context.Cause(ctx) == context.Canceled) { //nolint:errorlint // a deadline is the witness's failure
 		return err
 	}
-	if _, failing := r.failingSince[url]; err == nil {
+	if _, failing := r.failingSince[url]; answered {
 		delete(r.failingSince, url)
 	} else if !failing {
 		r.failingSince[url] = time.Now()

@@ -56,6 +56,7 @@ type sources struct {
 	routed                *fleet.Plan    // which the pool has, or nil
 	peers                 []*wire.Client // the relays, those first that hear of a version before this mirror
 	listed                []string       // the origin's nodes in the signed list
+	members               int            // how many that list has, also if origin_urls take their place
 	originNodes           []*wire.Client
 	// The source that is being watched for announcements, and how to stop that.
 	watched     string

@@ -208,6 +208,10 @@ func (w *witnesses) convene() (_ panel, changed bool) {
 	nodes := slices.Sorted(slices.Values(next.origin[0].urls))
 	same := slices.Equal(old.Told, next.urls()) && slices.Equal(old.Nodes, nodes) && old.Key == w.keyName && !shared
 	if same && begun {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.panel.origin = next.origin // whose quorums follow the number of members
+		w.release()
 		return next, false
 	}
 	if shared {

@@ -601,3 +601,72 @@ func TestLatestFollowsAnOriginThatHasShrunkToOneNode(t *testing.T) {
 		m.expect("/latest", http.StatusOK, []byte("2\n"))
 	})
 }
+
+// withPublicURLs gives a mirror the origin's address as one of origin_urls, beside so many dead ones.
+func withPublicURLs(t *testing.T, u *upstream, dead int) Config {
+	c := u.config()
+	repo := must(config.LoadRepo(c.Repo))
+	repo.PublicURLs = []string{u.URL}
+	for range dead {
+		repo.PublicURLs = append(repo.PublicURLs, "http://"+testcluster.Network.NewAddress())
+	}
+	check(t, repo.Save(c.Repo))
+	return c
+}
+
+func TestLatestFollowsAnOriginThatHasShrunkBehindItsFronts(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		m := start(t, withPublicURLs(t, u, 2))
+		m.await(u.publish(files{"file": {1}}))
+		list := trust.MirrorList{Repository: "test", Time: time.Now(), Origins: []string{"http://" + testcluster.Network.NewAddress()}}
+		check(t, u.board.PostMirrors(must(u.online.SignMirrors(list))))
+		m.await(u.publish(files{"file": {2}}))
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+	})
+}
+
+func TestLatestGoesOnWithoutItsPeersWhileEnoughOfTheOriginIsTold(t *testing.T) {
+	for name, dead := range map[string]int{"behind a CDN": 0, "one of two fronts is down": 1} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, u *upstream) {
+				peer := start(t, u.config())
+				u.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+					refused := dead == 0 && r.Method == http.MethodPost
+					if refused {
+						w.WriteHeader(http.StatusMethodNotAllowed)
+					}
+					return refused
+				}))
+				m := start(t, withPublicURLs(t, u, dead), peer.url)
+				m.await(u.publish(files{"file": {1}}))
+				time.Sleep(2 * remindEvery)
+				peer.stop()
+				m.await(u.publish(files{"file": {2}}))
+				time.Sleep(2 * burstEnds)
+				m.expect("/latest", http.StatusOK, []byte("2\n"))
+			})
+		})
+	}
+}
+
+func TestAHeartbeatEndsTheDoubtOfAMirrorWhoseSpareSourceIsDown(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		beat := func() {
+			check(t, u.board.PostHeartbeat(must(u.online.SignHeartbeat(trust.Heartbeat{Repository: "test", Version: 1, KeySeq: 1, Time: time.Now()}))))
+		}
+		live := start(t, u.config())
+		c := u.config()
+		c.Source = []URL{URL(live.url), URL("http://" + testcluster.Network.NewAddress())}
+		m := run(t, must(Open(c, logTo(t))))
+		m.await(u.publish(files{"file": {1}}))
+		beat()
+		m.stop()
+		time.Sleep(time.Minute)
+		m = run(t, must(Open(copyOf(t, c), logTo(t))))
+		time.Sleep(time.Minute)
+		m.expect("/latest", http.StatusServiceUnavailable, nil)
+		beat()
+		time.Sleep(time.Minute)
+		m.expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
