@@ -13,6 +13,7 @@ import (
 	"github.com/harborline/slipway/internal/format/delta"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/operate/admin"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/store"
@@ -211,5 +212,16 @@ func TestANewLeaderKnowsWhatAKeyWithPrefixesHasSent(t *testing.T) {
 		if missing := testrepo.Must(narrow.Missing(t.Context(), id, objectsOf(t, big))); len(missing) > len(records)/2 {
 			t.Errorf("%d of %d objects must be sent again", len(missing), len(records))
 		}
+	})
+}
+
+func TestAnAddOnlyKeySettlesNoConflictWithAPublishedFile(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		builder := c.Client(c.GrantWith(credential.Publisher, "builder", admin.Limits{AddOnly: true}))
+		job := change{Request: request{Stage: "s", Base: c.Publish(files{"first": "version"})}, Files: files{"pkg": "the builder's"}}
+		testrepo.Must(job.Send(t.Context(), builder))
+		job.Base = c.Publish(files{"pkg": "the maintainer's"})
+		_, err := landStage(t, c.Client(c.AdminKey), *testrepo.Must(job.Send(t.Context(), builder)).Staged)
+		wantError(t, err, fail.ErrConflict)
 	})
 }

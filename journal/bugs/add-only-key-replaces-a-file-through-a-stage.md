@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Such a key's step records no knowledge of a file that it would replace. Refusing the step was weighed, but a builder may rightly send what a maintainer has staged.
 
-**Test.** `TestLandingsIDsAndEmbargoesAgainstAModel`. The case failed before, and passes.
+**Test.** `TestAnAddOnlyKeySettlesNoConflictWithAPublishedFile`, seen to fail without the fix. The model has the rule, but four of its runs did not meet it.
 
 **Cost.** None.
 
