@@ -32,7 +32,7 @@ Where the log lacks versions, their retained trees are compared. Only if those h
 ## The model
 
 `TestLandingsIDsAndEmbargoesAgainstAModel` keeps whole versions and that one fact, and knows nothing of stamps, steps or the log. It demands the exact verdict, so a false conflict fails too.
-On 0.8.0, 11 of its 16 runs fail: for landings that pass wrongly, false conflicts, jobs that land twice, and take-outs of deletions. Its four runs with large stages pass there, as that release has no line in its log for "repairing".
+On 0.8.0, 11 of its 16 runs fail: for landings that pass wrongly, false conflicts, jobs that land twice, and take-outs of deletions. Its four runs with large stages pass there, as that release has no line in its log for "repairing". With the starving builders' fault put back, all four fail.
 
 ## Wrong guesses
 
