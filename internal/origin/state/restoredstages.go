@@ -53,11 +53,13 @@ func (s *State) restoreStagedNames() {
 	q := &s.Requests
 	for _, stage := range s.Staged.Open {
 		for _, r := range stage.Revisions {
-			if r.Name == "" || q.byDigest[r.Name] != nil || q.lost().Has(r.Name, false) {
-				continue
+			for _, name := range []string{r.Shared, r.Name} {
+				if name == "" || q.byDigest[name] != nil || q.lost().Has(name, false) {
+					continue
+				}
+				at := &control.StageRevision{Name: stage.Name, Revision: r.Number}
+				q.add(&decision{ID: digest("", "staged", name), Name: name, Digest: r.Digest, Version: s.Head().Version, Made: true, Staged: at})
 			}
-			at := &control.StageRevision{Name: stage.Name, Revision: r.Number}
-			q.add(&decision{ID: digest("", "staged", r.Name), Name: r.Name, Version: s.Head().Version, Made: true, Staged: at})
 		}
 	}
 }

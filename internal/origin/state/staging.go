@@ -119,6 +119,9 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			}
 			if s.AtVersion9() {
 				made.Before, made.Base, made.TakesOut = g.Before, a.Base, a.TakesOut
+				if a.Shared != "" {
+					made.Shared, made.Digest = a.Shared, a.Digest
+				}
 				if s.Staged.hasLandedSince(g.Stage, g.Before) {
 					made.Follows = s.Head().Stamp
 				}

@@ -82,3 +82,18 @@ func TestAJobsOwnDigestIsTheOneThatRelease8Kept(t *testing.T) {
 		t.Errorf("it was %s, and is %s and %s", old, kept, own)
 	}
 }
+
+func TestAJobThatOnlyItsRevisionTellsOfIsKnownUnderAnotherKey(t *testing.T) {
+	f := newFixture(t)
+	first, second := f.grantKey(builder, "first", 60), f.grantKey(builder, "second", 60)
+	shared := f.SharedName(first, "build-7", []byte("paths"))
+	f.must(Command{Time: noon, Staging: &Staging{
+		Stage: "s", To: StageTrees{Tree: object.Sum(nil)},
+		Additions: []Addition{{By: first, ID: f.NewRequestID(), Name: "build-7", Shared: shared, Digest: "asked", Made: true}},
+	}})
+	f.Requests = requests{} // as after a recovery from a backup
+	f.restoreStagedNames()
+	if got, known := f.Decision(second, f.NewRequestID(), "build-7", shared); !known || !got.Outcome.Repeated || got.Digest != "asked" {
+		t.Errorf("the rerun got %+v", got)
+	}
+}
