@@ -12,14 +12,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-func TestALargeStageThatIsIdleStaysReadyAndKeepsNoExpiredFile(t *testing.T) {
-	t.Parallel()
-	var reads atomic.Int64
-	counting := func() vfs.FS {
+// countingReads makes disks that count the reads of their packs.
+func countingReads(reads *atomic.Int64) func() vfs.FS {
+	return func() vfs.FS {
 		return newDisk(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".pack") {
 				reads.Add(1)
@@ -27,7 +27,34 @@ func TestALargeStageThatIsIdleStaysReadyAndKeepsNoExpiredFile(t *testing.T) {
 			return nil
 		})))
 	}
-	testcluster.Simulate(t, testcluster.Options{Retention: time.Minute, FS: counting}, func(t *testing.T, c *cluster) {
+}
+
+func TestKnownATakeOutReadsOnlyItsOwnRevisions(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	testcluster.Simulate(t, testcluster.Options{FS: countingReads(&reads)}, func(t *testing.T, c *cluster) {
+		const jobs = 100
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"replaced": "old"})
+		testrepo.Must(change{Request: request{Stage: "s", Overwrite: true}, Files: files{"replaced": "new"}}.Send(t.Context(), client))
+		for i := range jobs {
+			stageFiles(t, client, "s", files{fmt.Sprint("pool/", i): fmt.Sprint(i)})
+		}
+		before := reads.Load()
+		testrepo.Must(takeOut("s", "replaced").Send(t.Context(), client))
+		stageFiles(t, client, "s", files{"next": "next"})
+		var fault error
+		if made := reads.Load() - before; made >= jobs/2 {
+			fault = fmt.Errorf("it and the next addition read the packs %d times", made)
+		}
+		testbug.Known(t, "take-out-reads-every-revision", fault)
+	})
+}
+
+func TestALargeStageThatIsIdleStaysReadyAndKeepsNoExpiredFile(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	testcluster.Simulate(t, testcluster.Options{Retention: time.Minute, FS: countingReads(&reads)}, func(t *testing.T, c *cluster) {
 		const jobs = 100
 		client := c.Client(c.AdminKey)
 		c.Publish(files{"old": "replaced", "kept": "kept"})
