@@ -145,7 +145,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [fleet-records](fleet-records.md) | Where does the origin keep what it knows of each volunteer? |
 | | [redirector](redirector.md) | How does a download link last, and never splice? |
 | | [immutable](immutable.md) | Which paths may be resumed blindly? |
-| | [visits](visits.md) | Where does a visit end? |
+| | [visits](visits.md) | When does a visit move to a newer version? |
+| | [visits-by-rounds](visits-by-rounds.md) | Where did a visit end, in 0.8.0? |
 | | [host](host.md) | Who owns the ports and certificates, and how does ACME work under a shared name? |
 | | [redirector-speed](redirector-speed.md) | What does a redirect cost, and what do 100 packages at 80 ms? |
 | | [redirector-liveness](redirector-liveness.md) | How does a redirector know which mirrors are alive? |

@@ -22,7 +22,7 @@ The architecture page placed none of its five imagined changes, and gained a row
 
 ## Wrong guesses
 - The tutorial first waited for the redirector's `/healthz`. That passes before it has found a mirror, so the first package came from the redirector, against what the text said.
-- Its test first ran `apt-get update` every second until the new package showed, and took 47 s. A client that never pauses for 3 s stays in one [visit](visits.md) for up to a minute.
+- Its test first ran `apt-get update` every second until the new package showed, and took 47 s. A client that never pauses for 3 s stays in one [visit](visits-by-rounds.md) for up to a minute.
 
 ## Not done
 The internals and the code still say holder, feeder, register and ration, and the glossary explains them. The recipes (a build farm, following rsync, a site with no route out) kept their prose.

@@ -77,7 +77,7 @@ The test therefore has two rows for apt, each with three packages. With default 
 | **Those four** | | **11,383** | **10 (0.088%)** | 0; 1 | 0 | |
 | One | 806 | 809 | 7 | 0; 0 | 0 | 97.0% |
 | Two names that share no redirector | 804 | 2,661 | 5 | 0; 12 | 0 | 98.1% |
-| The same, for pacman alone, after [the fix for those mixes](visits.md#wrong-guesses) | 804 | 463 | 0 | 0; 0 | 0 | 98.6% |
+| The same, for pacman alone, after [the fix for those mixes](visits-by-rounds.md#wrong-guesses) | 804 | 463 | 0 | 0; 0 | 0 | 98.6% |
 | Two-pass rsync and nginx, with two names | 805 | 788 | 91 | 6; 4 | 52 | |
 
 The target is under 0.1%, and ten failures can't tell 0.088% from that. With the 3,975 installs of earlier runs it is 0.104%.

@@ -16,9 +16,9 @@ Requests that wait for one visit share a round, so a busy address isn't held to 
 **Never back** needs more than visits, which expire. Each write raises a floor on a majority's disks, and each read returns it.
 
 **Restarts.** A redirector can't tell an old disk from its own, so it votes only after it has copied the others' visits and floors. Waiting for *all* of them would turn a dead peer and a reboot into an outage.
-It waits 3 s, and then takes a majority. That is wrong only if the two that remain both lack a write, which takes three faults. Writes also go to an unsynced file, for a lone redirector or a restart of all.
+It waits 3 s, and then takes a majority. That is wrong only if the two that remain both lack a write, which takes three faults. Writes also go to a file, for a restart of all. Only [a lone redirector](bugs/power-cut-at-a-lone-redirector-mixes-an-update.md) syncs it.
 
-**Who is a peer.** A shared secret would be one more file to hand out, and `--peer` already says whom to trust. Each process makes a key, and fetches the others' from their URLs. Whoever can alter that traffic can alter what clients get too.
+**Who is a peer.** A shared secret would be one more file to hand out, and `--peer` already says whom to trust. Each process makes a key, and fetches the others' from their URLs. Whoever can alter that traffic can alter what clients get too. That was a wrong guess, since the peers' paths aren't the clients', and one forged floor lasts for good: [there is now a secret](bugs/whoever-answers-at-a-peers-url-is-a-peer.md).
 
 ## A wrong guess
 

@@ -1,66 +1,100 @@
-# Where a visit ends
+# When a visit moves
 
-**The problem.** A redirector must give one version to all the indexes of an update, and a stock client names no session. It returns no cookie, and dnf opens a connection for each file.
-That leaves the address and the User-Agent. But a visit must end, or a client that polls, or a busy NAT, never sees a new version. A model designed, built and measured this.
+**The problem.** A redirector must give one version to all that a command reads, and a stock client names no command. [0.8.0's rules](visits-by-rounds.md) guessed where one ended from the order of entry points, with six time limits and three flags.
+Models that tested the release mixed lone machines with exit 0: parallel pacman, dnf 5 at a prompt, dnf beside a missing repository or behind nginx, and any retry after a redirector's death. Those rules had been tried only on made-up clients.
+A model designed, built and measured what follows.
 
 ## What clients send
 
-Capitals are each repository's entry point. dnf's rows were seen against a plain web server.
+[A script](experiments/visit-recordings/record.py) recorded 78 commands of eight clients at a plain web server: with nothing cached, with nothing, one or all changed, with a missing repository, a 503, a cut answer and a new key. They are in `internal/read/redirector/visit/testdata`.
 
-| Client | One update |
+| Client | What matters |
 |---|---|
-| apt, pacman | A B C, and then or between them the lists or signatures |
-| micromamba | A B C at once, in any order |
-| dnf 4, with nothing cached | A, lists, B, lists, C, lists. It reads each repository before it asks for the next. |
-| dnf 4, when B has changed | A B B, lists, C |
-| dnf 5, with nothing cached | C B A at once, and then the lists. With a cache it crashed on the trial's empty repositories, so that wasn't seen. |
+| apt 2.6 | Asks in turn, on one connection. It retries a failed `InRelease` a second later, after all the others. |
+| pacman 6.0 | In turn, or five at once, under one User-Agent. It retries at its next server at once. |
+| dnf 4.14 | In turn, on a connection for each file. It asks twice for a changed `repomd.xml`, four times for a missing one, and again after a prompt. |
+| dnf 5.4 | Three at once, and one again after a prompt. Its User-Agent begins as dnf 4's does. |
+| zypper | In turn: HEAD, GET, HEAD, the signature, and only then the GET that it keeps. |
+| conda 26.7, micromamba 2.9 | All at once, or five, after probes for files that are mostly missing. |
 
 ## The rules
 
-[The model](experiments/visit-rules/main.go) has 200,000 updates of three repositories, and a version every five minutes. Its dnf reads each repository for up to 20 s, which is far slower than most.
-Each cell has the updates that were mixed, and the longest that a version had been superseded when an update began with it.
+[The guide](../docs/redirector.md#what-is-promised) states them. A visit keeps the paths that it has read, so the manifests say which of them a newer version changes. Most of the work is done by that fact:
 
-| Clients | 15 s of silence | The same, or a minute's age | The same, or any repeated entry point | **Rounds (kept)** |
+- If none has changed, or all that have are being asked for again at once, moving can't be told from having begun in the newer version. This needs no idea of where a command begins.
+- Only a client that asks in turn, for several changed repositories, needs a guess. Holding a request for 0.5 s shows which kind a client is.
+- The limits of time are now five: that hold, the 3 s for other machines at the address, the minute for which those are waited for, the 2 minutes of silence and the 30 minutes. There are also counts of rounds and requests, and one rate for what a proxy hides. It is more code than before, not less.
+
+## The designs
+
+The model replays those commands with random round trips, for 20,000 commands of each client in each life. [The comparison](experiments/visit-rules/compare_test.go.txt) plugs other rules into it.
+Each cell has the commands that were mixed, of 160,000; the share that got a repository which had been replaced before they began; and the longest that it had been.
+
+| Life | 0.8.0 | Silence alone | Evidence, no guess | **Evidence and a guess (kept)** |
 |---|---|---|---|---|
-| lone apt, 10 s apart | 0.00% (0), 3m50s | 0.06% (117), 58s | 0.00% (0), 0s | 0.00% (0), 8s |
-| lone dnf, 10 s apart | 6.67% (13336), 4m6s | 6.74% (13483), 1m0s | 8.37% (16749), 15s | 0.00% (0), 1m15s |
-| lone dnf, 1 h apart | 3.47% (6941), 32s | 3.47% (6942), 32s | 6.89% (13774), 15s | 0.00% (0), 42s |
-| shared apt, every 10 s | 0.00% (0), 4m5s | 0.06% (110), 59s | 0.15% (296), 14s | 0.00% (0), 13s |
-| shared apt, every 1 s | 0.00% (0), 55h25m15s | 0.26% (518), 59s | 0.39% (781), 6s | 0.08% (162), 1m2s |
-| shared apt, every 0.1 s | 0.00% (0), 5h28m1s | 0.26% (510), 5s | 0.25% (497), 0s | 0.23% (470), 1m0s |
-| shared dnf, every 10 s | 1.14% (2270), 28m59s | 6.16% (12313), 1m0s | 7.55% (15104), 14s | 5.85% (11694), 1m19s |
+| Polls | 39; 4%; 4 min | 480; 83%; 31 min | 439; 36%; 31 min | 0; 2%; 4 min |
+| Polls and reads slowly | 74; 5%; 7 min | 763; 84%; 35 min | 499; 38%; 35 min | 0; 3%; 12 min |
+| Never rests | 451; 86%; 63 s | 428; 95%; 2 min | 427; 94%; 3 min | 0; 92%; 2 min |
+| Errors and prompts | 1,905; 30%; 7 min | 1; 70%; 25 min | 7; 40%; 26 min | 0; 28%; 17 min |
+| And stalls | 5,076; 34%; 7 min | 3; 72%; 29 min | 2; 44%; 25 min | 1; 32%; 19 min |
+| And stalls by a proxy | 5,076; 34%; 7 min | 3; 72%; 29 min | 2; 44%; 25 min | 11; 32%; 19 min |
+| And other repositories | 2,211; 33%; 7 min | 0; 69%; 21 min | 0; 48%; 23 min | 8; 41%; 17 min |
+| All that by a proxy | 5,173; 36%; 8 min | 0; 72%; 29 min | 2; 51%; 26 min | 33; 45%; 20 min |
+| Shared, every 10 s | 11; 6%; 2 min | 338; 66%; 14 min | 315; 25%; 14 min | 0; 1%; 2 min |
+| Shared, every 10 s, slowly | 757; 9%; 2 min | 930; 65%; 14 min | 738; 24%; 14 min | 309; 7%; 8 min |
+| Shared, every second | 60; 12%; 64 s | 75; 28%; 2 min | 63; 13%; 2 min | 6; 7%; 86 s |
+| Shared, every second, by a proxy | 60; 12%; 64 s | 75; 28%; 2 min | 69; 13%; 2 min | 7; 7%; 86 s |
 
-Silence alone leaves a busy address stale for days, and splits a slow dnf. An age limit cuts wherever it falls. Ending at a repeat cuts between dnf's two requests for one file.
+The first two lives rest for 4 to 100 s, with a version every five minutes. The third rests for under 2 s, with one every 5 s that changes everything. The next five rest for 0.1 s to 10 minutes, with a version every 10 s, and over half of their commands meet an error or a prompt. One in five stalls, or one in two leaves a repository out.
+In the model 0.8.0 is told of a long answer each minute, where it was each 7.5 s.
 
-*Rounds* uses what is asked for. A new entry point continues a visit through two minutes of silence. Only a repeat ends one, and only after a pause that is longer than any within the round.
-The pause that it needs shrinks to nothing in a minute of staleness. It mixed no lone client's update. For a shared slow dnf, silence alone mixes less, but was half an hour stale.
+Silence alone is the safest until a client polls. It is then stale for half an hour, and the move that must come cuts a slow command. So does evidence alone, for the clients that ask in turn. The guess is what keeps plain polling both fresh and whole.
+It costs a few mixed commands in the hardest lives, where the designs without it have almost none.
+
+By client, with 0.8.0's figures in brackets, of 20,000 commands:
+
+| | Polls | Errors and prompts | All that by a proxy | Shared, every 10 s, slowly |
+|---|---|---|---|---|
+| apt | 0 (0); 0% (0%); 0 s | 0 (239); 32% (22%); 17 min | 11 (567); 45% (30%); 14 min | 0 (327); 11% (5%); 7 min |
+| pacman | 0 (0); 5% (0%); 98 s | 0 (28); 52% (12%); 10 min | 0 (211); 63% (22%); 20 min | 0 (52); 11% (1%); 6 min |
+| Parallel pacman | 0 (14); 0% (4%); 0 s | 0 (191); 14% (21%); 5 min | 0 (723); 41% (31%); 10 min | 0 (0); 1% (2%); 30 s |
+| dnf 4 | 0 (0); 7% (0%); 4 min | 0 (150); 63% (24%); 13 min | 2 (589); 68% (31%); 19 min | 184 (162); 22% (11%); 8 min |
+| dnf 5 | 0 (25); 0% (6%); 0 s | 0 (417); 10% (33%); 5 min | 3 (1,046); 39% (38%); 9 min | 0 (0); 2% (9%); 90 s |
+| zypper | 0 (0); 0% (3%); 73 s | 0 (128); 30% (35%); 6 min | 17 (511); 49% (36%); 10 min | 125 (109); 8% (12%); 4 min |
+| conda | 0 (0); 0% (20%); 41 s | 0 (189); 11% (55%); 10 min | 0 (788); 26% (57%); 11 min | 0 (0); 1% (16%); 59 s |
+| micromamba | 0 (0); 0% (1%); 0 s | 0 (563); 13% (42%); 6 min | 0 (738); 27% (47%); 6 min | 0 (107); 4% (13%); 3 min |
+
+So dnf 4 and serial pacman are staler than they were, and every client that asks in turn is staler among errors. A slow dnf 4 or zypper at a shared address is mixed about as often as before, and is stale for longer.
+
+## The real tools
+
+The lab's run is still to come.
+
+## What it costs
+
+On two cores of a very busy machine, in two runs each, a package's redirect took 39 and 45 µs of CPU at full load, where 0.8.0's took 38 and 41. An index took 221 and 253 µs at 4,000 a second, where it took 159 and 186.
+At a lone redirector an index also waits for a sync, which on that disk raised the median from 0.3 ms to 3 and 41. One run of `BenchmarkRedirects`, before the ledger was spared two of its passes through JSON, gave half of 0.8.0's rate. That was not repeated, and needs a quiet machine.
+A visit takes about 600 bytes, by a count of its fields, where it took 250, and the table may take 200 MiB.
 
 ## Wrong guesses
 
-- **Redirect the large hash-named lists, since the client checks them.** Then the redirector sees silence while a slow client downloads. It serves them itself, and a response's whole time counts as activity.
-- **After any pause, an unseen entry point begins a new round.** That was for a command which adds a repository. It put a slow dnf's rounds out of step with its updates, and mixed the fourth one. Now only a pause of 30 s does so.
-- **Rounds alone suit a shared address.** Overlapping updates put them out of step too: 0.58% of apt's were mixed at one every 10 s, which was the worst of the four rules.
-  A round that is ended by another entry point than its first now marks the visit as crowded, and any entry point after a pause then ends it.
-- **A request means that its client is there.** In the lab a lone pacman was mixed twice in 302 installs. It had given up on a frozen redirector and gone to another, and on waking the first took the old request for a new update.
-  An entry point now counts only if its connection is still open. And the last entry point may come once more, as after a lost answer, except from conda's tools, whose order varies.
-- **A recovery should end every visit.** That mixed the updates under way, as a model that checked the promises found. They now keep their version, or get 410.
-- **After a pause of 30 s, an update whose version has gone can start afresh.** It may be halfway. The visit now keeps the round that the pause cut short, and such a request gets 410.
-- **Any visit that has been stale for a minute is a busy address's.** A lone tool that checks A, B and C, downloads lists for 100 s and then asks for A again, as dnf 5 may, was split in a unit test's second update. The pause now shrinks only once an entry point has been repeated, which changed the table's mixed updates by 3 in 200,000.
-- **Only overlapping updates put rounds out of step.** So does one stall between two repositories, as at a frozen redirector. The next round then began at the second repository, and so did every later one, and each minute the visit ended there.
-  In the lab two pacmans at one address were mixed 12 times in 444 installs, and a unit test showed it for a lone client too. A round that began in doubt is now put back in step, once the entry points that came before it lead to its first one again.
-  The table's figures didn't change.
+- **Ignore HEAD.** zypper gets its signature between its HEAD and its GET.
+- **Force a move once a stale visit has been asked 20 times.** In a tight loop that came before the guess, at any entry point, and mixed up to 259 of a lone client's 20,000. The count now starts after the minute, and is 50.
+- **A held request that nobody joins shows a client that asks in turn.** dnf 5's second fetch after a prompt is one. The proof now lasts for one round.
+- **Parallel clients can always ask for everything at once.** pacman and micromamba stop at five, and dnf 5 at three. Four at once now count as a new round, except for dnf, which fetches any number of signed repositories again.
+- **After a minute, any requests that coincide will do.** At a busy address they were different machines'. Asking for half a second in which nothing changed was read cut a slow dnf 4's mixed commands from 218 to 123, and pacman's behind a proxy from 43 to 1.
+- **A round begins where the visit did.** [That code](experiments/visit-rules/fixed-first-round.go.txt) passed the model, whose clients always came back to every repository. Within an hour a tester had [a poller that stayed stale](bugs/poller-of-fewer-repositories-stays-stale.md) and [one that was mixed at every version](bugs/poller-that-is-out-of-step-is-mixed-at-every-version.md). Mending those raised that slow dnf 4's figure again.
+- **A forced move shows where commands begin.** It comes at the longest silence, which for a slow dnf is in mid-command. Taking it for the start of later rounds mixed 239, where leaving them alone mixed 184.
+- **An unbuffered nginx shows how long a client takes.** [The sockets took in the whole list](bugs/packaged-nginx-mixes-a-slow-update.md).
+
+Two ideas were not built. A request for a package shows that a lone client's command has read its last index, but would cost a round of agreement for each install. And failing one request in each doubtful round would mix nothing, but would fail a sound poll at every version.
 
 ## What no rule can do
 
-"A B C A" is one update of a tool that checks all its repositories and then fetches one, or the start of a second update. If such a tool is silent for 3 s before that last request, or its commands follow each other with no such pause for a minute, one of its updates can be split.
-And at an address that is never quiet, the updates that are under way when the visit ends are mixed. Keeping each connection on its version would spare most of apt's. That wasn't built.
+"B", then "A B" with a pause after A, is request for request "B A", then "B A". A rule that ever moves a poller mixes the first, and one that never does leaves the second stale for good. The guess only makes the coincidence long:
 
-A lone client can be mixed too, if it looks like one of those. Each row has 300,000 commands, most of them 4 to 20 s apart, with a version each second.
+- For apt and zypper it takes a second command within 0.5 s of the first, with a new first repository, and a pause of 3 s after that one. A direct connection spares apt even then.
+- For the others the whole round must repeat, with its longest pause inside a command.
+- A loop that rests for under 3 s, and waits for longer than that on a third party in each command, looks like a poller that is out of step.
 
-| A lone client | Mixed, before rounds were put back in step | After |
-|---|---|---|
-| apt, dnf or a rechecker, with the same repositories each time | 0 | 0 |
-| apt, where one command in 20 stalls for 40 s | 2,473 | 114 |
-| dnf, the same | 12,758 | 8,010 |
-| Each command asks for a random choice of three repositories, at once | 984 | 664 |
-| The same, with 5 s or more between half of them | Not run | 18,795 |
+A command that is silent for 2 minutes looks like two. And at an address that is never quiet, whichever command is under way at the move is mixed, unless its connection is its own.

@@ -12,4 +12,4 @@ State: fixed for apt and pacman; a limit for dnf 4 and zypper
 
 **Test.** `TestAConnectionOfAptsKeepsItsVersionWhenAnotherMachineMovesTheVisit`, seen to fail without the fix, and the model's shared lives.
 
-**Cost.** An address whose slow commands always overlap can be stale for 7 minutes, where it was 2.
+**Cost.** An address whose slow commands always overlap can be stale for 8 minutes, where it was 2, and its dnf 4 and zypper are mixed about as often as before. A connection that is lost in mid-command keeps nothing: the lab's two pacmans at one address were mixed twice in 370 installs, both while a redirector was frozen.

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestWhoeverAnswersAtAPeersURLNeedsTheSecret`, seen to fail without the fix, and `TestBadSettingsAreRefused`.
 
-**Cost.** A step in the upgrade. A redirector with the secret can't talk to one without, so the majority passes from the old to the new when the second has restarted. Private addresses without a secret are trusted as before.
+**Cost.** [A step in the upgrade](redirectors-with-the-manuals-peers-cant-be-upgraded-in-turn.md). Private addresses without a secret are trusted as before.

@@ -36,7 +36,7 @@ func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int)
 		return move
 	case polls && inTurn,
 		t.Rounds.Due && t.holdsAnother(r),
-		rested && len(again) >= wideRound && leastQuiet(others) >= max(Pause, leastQuiet(again)-Pause):
+		rested && !r.Refetches && len(again) >= wideRound && leastQuiet(others) >= max(Pause, leastQuiet(again)-Pause):
 		return guess
 	case polls: // unless it is dnf 5, which has asked about a key
 		return holdAndGuess

@@ -27,6 +27,8 @@ type Request struct {
 	Looks bool
 	// Overlaps says that the client may ask for several entry points at once. Any other asks for each in turn.
 	Overlaps bool
+	// Refetches says that one command may ask for any number of them again, as dnf 5 does once it has imported their keys.
+	Refetches bool
 }
 
 // From fills in what is known of a client's habits. loose says that it is a plain downloader, and asks for no repository's index.
@@ -36,10 +38,10 @@ func (r Request) From(method, agent string, kind filename.Kind, loose bool) Requ
 	case kind == filename.EntryPoint && strings.HasPrefix(agent, "ZYpp "):
 		// zypper begins each reading of a repository with HEAD, and has the signature before it gets the file.
 		if isHead {
-			r.Role, isHead = Entry, false
+			r.Role, r.Refetches, isHead = Entry, true, false
 		}
 	case kind == filename.EntryPoint:
-		r.Role, r.Overlaps = Entry, name != "InRelease" && name != "Release"
+		r.Role, r.Overlaps, r.Refetches = Entry, name != "InRelease" && name != "Release", name == "repomd.xml"
 	case kind == filename.Package, kind == filename.Other && loose:
 		r.Role = File
 	}

@@ -101,8 +101,11 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 		}
 	}
 	switch {
-	case name != o.First: // which is no longer asked for, or follows another at once
-		return rest >= longest.Gap && (len(round) == 1 || beforeFirst < Moment && (beforeFirst == 0 || rest >= Pause)), inTurn
+	case name != o.First && beforeFirst == 0: // which is no longer asked for
+		return rest >= longest.Gap, inTurn
+	case name != o.First: // whose pause must be too short for a rest, while this one can't be spent on lists
+		isShort := beforeFirst < Moment || asks > 0 && beforeFirst < min(Pause, rest/3)
+		return isShort && rest >= max(longest.Gap, Pause) && (!r.Refetches || !o.Listed), inTurn
 	case rest >= Pause, rest >= Moment && (longest.AfterList || longest.Gap < Pause): // a command may well pause for longer than it rests
 		return rest >= longest.Gap>>(asks/2), inTurn
 	}

@@ -34,7 +34,7 @@ const (
 	// busyAsks is how often a file is asked for after [Patience] has run out, before its address counts as never quiet.
 	busyAsks = 50
 	// wideRound is so many entry points, asked for again at once, that they begin a round although their client can't ask for all at once.
-	// pacman and micromamba ask for five. dnf 5 asks for three, and may do so to check their signatures again.
+	// pacman and micromamba ask for five.
 	wideRound = 4
 	// These bound a visit's size. One that has read more than it can list has read [anything].
 	maxReads = 128

@@ -3,9 +3,11 @@ package visit
 import (
 	"errors"
 	"flag"
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
@@ -142,7 +144,8 @@ func TestAPollerWithAPauseInEachCommandIsNotMixed(t *testing.T) {
 		polls       int // for which it may be stale
 	}{
 		{true, Pause, Moment / 5, 5},
-		{true, Pause, 2 * Moment, 80},
+		{true, 5 * second, second, 15},
+		{true, Pause, 2 * second, 80},
 		{false, Pause, 20 * second, 15},
 		{false, Moment, 2 * second, 40},
 	} {
@@ -157,6 +160,35 @@ func TestAPollerWithAPauseInEachCommandIsNotMixed(t *testing.T) {
 			}
 			c.want(c.newest, c.Version)
 		}
+	}
+}
+
+func TestManyRequestsAtOnceBeginACommandUnlessTheyAreDnfs(t *testing.T) {
+	for name, want := range map[string]uint64{"core.db": 2, "repodata/repomd.xml": 1} {
+		c := newClient(t, true)
+		for _, count := range []int{6, 5} {
+			for i := range count {
+				c.Visit = c.Ask(Request{Path: fmt.Sprint(i, "/", name)}.From("GET", "", filename.EntryPoint, false), c.offer(), c.now)
+			}
+			c.newest, c.now = 2, c.now.Add(Pause)
+		}
+		c.want(want, c.Version)
+	}
+}
+
+func TestALoopOfDnfsThatTakeLongOverTheirFirstListIsNotMixed(t *testing.T) {
+	c := newClient(t, true)
+	entry := func(after time.Duration, repository string) uint64 {
+		return c.ask(after, Request{Path: repository + "/repomd.xml"}.From("GET", "", filename.EntryPoint, false))
+	}
+	for range 100 {
+		first := entry(Moment, "a")
+		c.ask(0, Request{Path: "a/list"})
+		c.newest++
+		c.want(first, entry(5*second, "b"))
+	}
+	if c.Version < 50 {
+		t.Errorf("it has only version %d", c.Version)
 	}
 }
 
