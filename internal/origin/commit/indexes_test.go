@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 // runOnBase runs rows that each have a base. Those that want a quoted path are conflicts.
@@ -446,4 +447,25 @@ func TestADateIsReadAsAptReadsIt(t *testing.T) {
 			t.Errorf("%s gave %v", earlier, err)
 		}
 	}
+}
+
+func TestKnownAListDoesNotLandAheadOfItsWholePool(t *testing.T) {
+	m := newMemory(t)
+	var fault error
+	if _, err := New(m, m.request(Head{}, "dists/s/source/Sources=Filename:pool/a", "")).Apply(t.Context(), Head{}, 10); err == nil {
+		fault = errors.New("it lands, with a warning")
+	}
+	testbug.Known(t, "list-lands-ahead-of-its-whole-pool", fault)
+}
+
+func TestKnownOneKeysIndexDoesNotHoldAnothersFile(t *testing.T) {
+	m := newMemory(t)
+	head := m.force(Head{}, "debian/a.deb=")
+	pinned, err := New(m, m.request(head, "contrib/Packages=Filename:../debian/a.deb", "grant=contrib addonly")).Apply(t.Context(), head, 10)
+	if err == nil {
+		_, err = New(m, m.request(pinned.Next(), "-debian/a.deb", "base grant=debian")).Apply(t.Context(), pinned.Next(), 11)
+	} else {
+		err = nil
+	}
+	testbug.Known(t, "one-keys-index-holds-anothers-file", err)
 }

@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -24,7 +25,7 @@ import (
 )
 
 var (
-	histories    = flag.Uint64("histories", 40, "how many random histories the judge with no cache follows")
+	histories    = flag.Uint64("histories", usualHistories, "how many random histories the judge with no cache follows")
 	firstHistory = flag.Uint64("first-history", 0, "the seed of the first")
 )
 
@@ -205,7 +206,7 @@ func (w world) restart(dir string) *Guard {
 // Each step is compared, carried over others' publishes as in a rebase, or continued as a landing is. Faulty trees
 // land too, as with --allow-missing. Every size from which the guard takes a shortcut is so small that it does.
 func TestTheGuardAgreesWithAJudgeThatHasNoCache(t *testing.T) {
-	t.Parallel()
+	defer debug.SetGCPercent(debug.SetGCPercent(2000)) // or collecting its tiny heap takes most of the time
 	verdicts := map[bool]int{}
 	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
 		w := world{newMemory(), rand.New(rand.NewPCG(seed, 1)), t}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -109,7 +108,7 @@ func TestDeepNamesTakeLittleMemory(t *testing.T) {
 func TestListsThatUnpackToTooMuchAreRefusedOneAtATime(t *testing.T) {
 	m, guard := newMemory(), New("")
 	bombs := map[string]manifest.Entry{"pool/a": m.file("")}
-	for i := range 2 * runtime.GOMAXPROCS(0) {
+	for i := range 4 {
 		stanzas := testindex.Zstd([]byte(strings.Repeat(fmt.Sprintf("Filename: pool/%d%s\n\n", i, strings.Repeat("x", 4000)), 250)))
 		bombs[fmt.Sprintf("dists/%d/source/Sources.zst", i)] = m.file(strings.Repeat(string(stanzas), 300))
 	}

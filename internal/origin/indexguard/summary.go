@@ -107,7 +107,9 @@ func encodeNames(names indexfile.Names) []byte {
 func (g *Guard) remember(key content, s summary, isSlow bool) *summary {
 	encoded := encodeNames(s.names)
 	if s.NamesID = sha256.Sum256(encoded); isSlow || len(s.names) > g.fewNames {
-		if s.isShelved = g.shelf.putSummary(key, &s, encoded) == nil; s.isShelved { // or else they stay in memory
+		earlier, _ := g.summaries.get(key)
+		s.isShelved = (earlier != nil && earlier.isShelved && g.shelf.size(key) > 0) || g.shelf.putSummary(key, &s, encoded) == nil
+		if s.isShelved { // or else they stay in memory
 			g.filters.add(s.NamesID, newFilter(s.names))
 			s.names = nil
 		}

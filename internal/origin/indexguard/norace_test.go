@@ -1,0 +1,5 @@
+//go:build !race
+
+package indexguard
+
+const usualHistories = 40
