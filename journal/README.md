@@ -23,6 +23,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [recovery-watch](recovery-watch.md) | How does `recover` notice a majority that still works? |
 | | [declared-intent](declared-intent.md) | When does a missing file mean a deletion? |
 | | [resulting-tree](resulting-tree.md) | Which indexes can a change break, and how fast is that found? |
+| | [index-check](index-check.md) | How does that check get one verdict, in bounded memory and time? |
 | | [record-with-the-version](record-with-the-version.md) | Where do a version's paths and old ids live? |
 | | [warrants](warrants.md) | How does a true takedown outlast its key? |
 | | [disclosure-tables](disclosure-tables.md) | Which calls and commands can give a file's bytes? |

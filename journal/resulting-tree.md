@@ -92,11 +92,6 @@ A request may keep all but one of the guard's parsers busy, so another's index d
 
 `measure.py` ran once more for each format, on ten quiet cores, against 0.7.0. The medians of five were 0.69 s against 0.72 for plain lists, 1.17 against 0.77 for gzip, and 0.89 against 0.46 for zstd. All meet the aims.
 
-## What is left
+## What was left
 
-- rpm's SQLite databases and conda's shards aren't read, nor are lzip, lzop, lrzip, compress and filtered xz. The last five pass only beside a form that is.
-- Only sizes and SHA-256 are compared. With neither, a rebuilt package passes beside a changed index.
-- After `--allow-missing` has broken a name, later indexes may keep it. Release 0.7.0 refused one that was made from an earlier base.
-- A dry run doesn't upload its indexes, so it passes them.
-- A suite that was deleted or taken down before the upgrade has no remembered date.
-- A node keeps about 250 bytes for each of the head's symlinks, besides up to 290 MB of lists.
+rpm's databases, other hashes, dry runs, later indexes after `--allow-missing` and the lack of a budget were mended when [the guard was rewritten](index-check.md).

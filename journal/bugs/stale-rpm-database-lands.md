@@ -14,4 +14,6 @@ State: fixed
 
 **Cost.** One block of bzip2 for each update. A database that another tool made is unpacked whole, and refused past 256 MiB.
 
+conda's shards are still not read, but their list must change when `repodata.json` names other packages.
+
 To refuse every database whose hash differs would have been less code, but would refuse sound ones too. The reader's first version passed the case for a wrong reason, by calling every database damaged; only the message showed it.

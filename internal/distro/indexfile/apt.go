@@ -271,7 +271,9 @@ func (p *controlParser) emit() {
 	}
 	for i := range p.listed {
 		file := &p.listed[i]
-		p.Recognized, p.read = true, 0
+		if p.Recognized = true; p.format != Release { // which is one record, whatever its empty lines
+			p.read = 0
+		}
 		if name := string(file.Name); p.format == Release && (name == "Release" || name == "InRelease" || name == "Release.gpg") {
 			continue // apt-ftparchive lists the start of its own output, and scripts the last run's signatures
 		}

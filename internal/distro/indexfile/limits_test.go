@@ -65,6 +65,13 @@ func TestEachReadingEndsAtItsMetersLimit(t *testing.T) {
 	}
 }
 
+func TestAReleaseIsOneRecordWhateverItsEmptyLines(t *testing.T) {
+	text := io.LimitReader(&endless{text: "SHA256:\n 00 1 " + strings.Repeat("a", 1000) + "\n\n"}, 2*maxRecord)
+	if _, err := ReadList(Release, open(text), nil); !errors.Is(err, errTooLong) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAReadingEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()

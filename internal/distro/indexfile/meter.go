@@ -8,7 +8,8 @@ import (
 // MaxMemory bounds what reading one index takes: its decoder, its parser and its [List]. It has room for two million packages.
 const MaxMemory = 256 << 20
 
-var errTooMany = errors.New("it names too many files: reading it would take over 256 MiB")
+// ErrTooMany is that of a reading which has passed [MaxMemory].
+var ErrTooMany = errors.New("it names too many files: reading it would take over 256 MiB")
 
 // A Meter counts the memory that reading one index takes, and ends the reading at its limit or with its context.
 type Meter struct {
@@ -29,7 +30,7 @@ func (m *Meter) Take(bytes int) error {
 	switch m.used += bytes; {
 	case m.err != nil:
 	case m.used > MaxMemory:
-		m.err = errTooMany
+		m.err = ErrTooMany
 	case m.reserve != nil:
 		m.err = m.reserve(m.used)
 	}

@@ -20,6 +20,9 @@ type lastVersion struct {
 	listing listing
 }
 
+// maxInherited bounds the list whose records a check holds outside the budget, in a twelfth of that. The files of a larger one are hashed again unless a proof has them.
+const maxInherited = 16 << 20
+
 // recall takes a last version that the store lacks for one that named nothing, so that it can be replaced.
 func (c *check) recall() (last lastVersion, err error) {
 	if c.index.format == indexfile.Release {
@@ -53,7 +56,9 @@ func (c *check) recallList(earlier *index, last *lastVersion) error {
 		return err
 	}
 	return c.before.withList(c.ctx, earlier, nil, func(_ *summary, list *indexfile.List, _ *indexfile.Meter) error {
-		last.records = list.Except(nil)
+		if list.Bytes() <= maxInherited {
+			last.records = list.Except(nil)
+		}
 		return nil
 	})
 }

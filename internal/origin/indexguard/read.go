@@ -71,7 +71,10 @@ func (v view) withList(ctx context.Context, i *index, earlier []*index, use func
 		if err != nil {
 			return err
 		}
-		return use(known, list, meter)
+		if err = use(known, list, meter); errors.Is(err, indexfile.ErrTooMany) {
+			return unreadable(i.At, &summary{Problem: err.Error()})
+		}
+		return err
 	})
 }
 

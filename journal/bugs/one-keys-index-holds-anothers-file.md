@@ -1,0 +1,13 @@
+# One key's index holds another key's file
+
+State: open
+
+**Found by** the model that gave the index check its budget, by reading what else one key could do to another.
+
+**How it shows.** An add-only key for `contrib` publishes a `Packages` that names `../debian/a.deb`. The key for `debian` can then neither delete nor replace that file. If the name was missing, it can't add other bytes there either. The refusal names the index, and `--allow-missing` gets past it.
+
+**Cause.** The guard judges trees, and doesn't know who published an index.
+
+**Why it is open.** The usual farm looks the same: the indexer's key has `dists`, and its lists rightly stop the builders' key from deleting in `pool`. rpm repositories use `..`, and a symlink does as well without it. Only the operator knows which keys form one archive, and nothing says so yet. No fix was built.
+
+**Test.** `TestKnownOneKeysIndexDoesNotHoldAnothersFile`.
