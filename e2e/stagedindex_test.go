@@ -27,14 +27,14 @@ func TestAnIndexDoesNotLandWithoutAPackageOnceItsVersionHasExpired(t *testing.T)
 func TestALandingsOwnListThatCannotBeReadIsRefused(t *testing.T) {
 	s := newStagingSite(t)
 	s.sh(`mkdir p i; echo a | tee p/a.deb p/b.deb; slipway publish p --prefix pool; slipway publish --delete pool/a.deb --base 2 --stage s
-		echo Filename: pool/a.deb | xz --delta --lzma2 >i/Packages.xz`)
+		echo Filename: pool/a.deb | xz --ia64 --lzma2 >i/Packages.xz`)
 	s.wantExit(3, "can't be read as an index", "slipway publish i --base 2 --from-stage s")
 }
 
 func TestACopiedListThatCannotBeReadIsRefused(t *testing.T) {
 	s := newStagingSite(t)
 	s.sh(`mkdir tree/pool; for p in a b; do rm -f tree/pool/*; echo $p >tree/pool/$p.deb
-		echo Filename: pool/$p.deb | xz --delta --lzma2 >tree/Packages.xz; slipway publish tree --prune --allow-missing; done`)
+		echo Filename: pool/$p.deb | xz --ia64 --lzma2 >tree/Packages.xz; slipway publish tree --prune --allow-missing; done`)
 	s.wantExit(3, "can't be read as an index", "slipway cp --version 2 Packages.xz Packages.xz --base 3")
 }
 
