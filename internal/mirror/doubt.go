@@ -44,7 +44,7 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 		}
 	})
 	if m.sources.fixed != nil {
-		beside.Go(func() { m.learnBound(ctx, m.nextHeartbeat(), func() {}) })
+		beside.Go(func() { m.learnBound(ctx, m.newsSince(time.Now(), held), func() {}) })
 	}
 	for retry := (backoff{longest: 10 * time.Second}); inDoubt(); retry.pause(ctx) {
 		if bound, ok := m.witnesses.vouch(ctx, held); ok {
@@ -71,17 +71,13 @@ func (m *Mirror) learnBound(ctx context.Context, ask func(context.Context) (uint
 	}
 }
 
-// nextHeartbeat gives the origin's newest version, once a heartbeat has followed another and is dated after now.
+// newsSince gives the origin's newest version, once the origin has signed a heartbeat or a later version after some time.
 // So any one source that is in touch will do, though the others are down.
-func (m *Mirror) nextHeartbeat() func(context.Context) (uint64, bool) {
-	began := time.Now()
-	var first time.Time
+func (m *Mirror) newsSince(began time.Time, held uint64) func(context.Context) (uint64, bool) {
 	return func(context.Context) (uint64, bool) {
-		beat := m.board.State().Heartbeat
-		if first.IsZero() {
-			first = beat.Time
-		}
-		return beat.Version, beat.Time.After(first) && beat.Time.After(began)
+		s := m.board.State()
+		published := s.Newest.Version > held && s.Newest.Stamp >= began.Unix()
+		return max(s.Heartbeat.Version, s.Newest.Version), published || s.Heartbeat.Time.After(began)
 	}
 }
 

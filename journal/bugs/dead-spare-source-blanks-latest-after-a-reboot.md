@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** Any one source may have been told of a version, so all must vouch, or answer.
 
-**Fix.** A heartbeat that follows another, and is dated after the start, says what the origin's newest version is, whichever source brings it.
+**Fix.** A version or a heartbeat that is dated after the start says what the origin's newest version is, whichever source brings it.
 
 **Test.** `TestAHeartbeatEndsTheDoubtOfAMirrorWhoseSpareSourceIsDown`.
 
-**Cost.** Up to a minute of 503, where 0.8.0 took one source's word at once.
+**Cost.** 503 until the next publish or heartbeat, where 0.8.0 took one source's word at once. If the restored machine's clock is set back too, one source's word counts, as in 0.8.0.
+
+**What failed, and wrong guesses.** I first waited for two heartbeats. That passed my test, and missed the case's 45 s. So did one: heartbeats are signed every 30 s, but a mirror had none newer after 40.

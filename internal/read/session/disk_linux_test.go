@@ -53,6 +53,7 @@ func TestTheCacheNeverCostsTheFloorItsRoom(t *testing.T) {
 	repo.Publish(files{"news": "3"})
 	pin(t, r, 4)
 	_, _ = io.Copy(filler, must(os.Open("/dev/zero")))
+	repo.Rotate()
 	repo.Publish(files{"news": "4"})
 	if _, err := r.Pin(t.Context()); !errors.Is(err, unix.ENOSPC) {
 		t.Fatalf("a pin gives %v", err)

@@ -200,8 +200,8 @@ func (r *Reader) raise(root trust.SignedRoot) (trust.SignedRoot, error) {
 	if isFull(err) && r.cache.Empty() == nil {
 		floor, err = r.saveRoot(root)
 	}
-	if isFull(err) { // a root below the floor is saved only for when no server has it
-		if known, _ := r.floor.highest(); known.Version > root.Version {
+	if isFull(err) { // only a higher root must be saved
+		if known, _ := r.floor.highest(); known.Version > root.Version || known.Root == root.Root {
 			return known, nil
 		}
 	}
