@@ -1,21 +1,26 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/origin/missed"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
-// Staged revisions that only an old node has come back too, as a suspended stage that stays under embargo.
-// It has their stage's name, or one made from it if that is in use.
+// Staged revisions that only an old node has come back too, in a suspended stage that stays under embargo.
+// They join the rest of their stage, since they may replace its files or take them out.
 
-// revisionsAtOnce keeps such a stage well within a log entry. More revisions make further stages.
+// revisionsAtOnce keeps them well within a log entry.
 const revisionsAtOnce = 8_000
 
 // stages returns an old node's. One on release 0.8.0 gives none.
@@ -44,64 +49,119 @@ func (n *oldNode) stages(ctx context.Context) (all []state.Stage, _ error) {
 	}
 }
 
-// bringBackStages stages the revisions that an old node has and the origin lacks.
-func (s *publishService) bringBackStages(leader *leaderState, server string, theirs []state.Stage, from *fetch.Pool) error {
+// bringBackStages stages the revisions that an old node has and the origin lacks. It counts those that are damaged there.
+func (s *publishService) bringBackStages(leader *leaderState, server string, theirs []state.Stage, from *fetch.Pool) (leftOut int, _ error) {
 	unlock, err := leader.stages.changing.Lock(leader.ctx, returning+"revisions")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer unlock()
 	s.replica.mu.RLock()
 	lacked, err := s.replica.state.Lacking(theirs)
 	s.replica.mu.RUnlock()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer s.replica.leases.Use(returning + server)()
 	for _, stage := range lacked {
-		parts := slices.Collect(slices.Chunk(stage.Revisions, revisionsAtOnce))
-		for i, part := range parts {
-			if stage.Revisions = part; i > 0 {
-				stage.ValidFrom = stage.Last + 1
-			}
-			if err := (&stageGroup{publishService: s, leader: leader}).takeBack(stage, from, i == len(parts)-1); err != nil {
-				return fmt.Errorf("stage %q: %w", stage.Name, err)
-			}
+		whole := theirs[slices.IndexFunc(theirs, func(t state.Stage) bool { return t.Name == stage.Name })]
+		r := revisionReturn{stageGroup: &stageGroup{publishService: s, leader: leader}, theirs: whole, from: from}
+		if failure := r.takeAll(stage); failure != nil { // which must not keep the other stages back
+			err = cmp.Or(err, fmt.Errorf("stage %q: %w", stage.Name, failure))
+		}
+		leftOut += r.leftOut
+	}
+	if err == nil {
+		s.replica.leases.Drop(returning + server)
+	}
+	return leftOut, err
+}
+
+// A revisionReturn brings back one stage of an old node.
+type revisionReturn struct {
+	*stageGroup
+	theirs  state.Stage // with all its revisions
+	from    *fetch.Pool
+	leftOut int
+}
+
+func (r *revisionReturn) takeAll(lacked state.Stage) error {
+	parts := slices.Collect(slices.Chunk(lacked.Revisions, revisionsAtOnce))
+	for i, part := range parts {
+		lacked.Revisions = part
+		if err := r.take(lacked, i == len(parts)-1); err != nil {
+			return err
 		}
 	}
-	s.replica.leases.Drop(returning + server)
 	return nil
 }
 
-// takeBack fetches and commits one such stage. isLast says that no more of its revisions are lacking.
-func (g *stageGroup) takeBack(stage state.Stage, from *fetch.Pool, isLast bool) error {
-	ctx, end := g.begin()
+// take fetches and commits some revisions. isLast says that no more are lacking.
+func (r *revisionReturn) take(lacked state.Stage, isLast bool) error {
+	ctx, end := r.begin()
 	defer end()
-	g.read()
-	if err := transfer.Sync(ctx, g.replica.store, from, stage.Tree, transfer.SyncOptions{}); err != nil {
+	target, err := r.replica.stages().HomeFor(lacked, r.theirs)
+	if err != nil {
 		return err
 	}
-	release, err := g.store(ctx, stage.Tree)
+	r.name = target.Name
+	r.read()
+	trees, err := r.fetch(ctx, target.Tree, lacked.Revisions)
+	if isDamage(err) {
+		if lacked.Revisions, err = r.soundAmong(ctx, lacked.Revisions); err != nil || len(lacked.Revisions) == 0 {
+			return err
+		}
+		lacked.ValidFrom = lacked.Last + 1
+		trees, err = r.fetch(ctx, target.Tree, lacked.Revisions)
+	}
+	if err != nil {
+		return err
+	}
+	release, err := r.store(ctx, trees.Tree)
 	defer release()
 	if err != nil {
 		return err
 	}
-	stages := g.replica.stages()
-	_, name, err := stages.Restore(stage)
-	if err != nil {
-		return err
-	}
-	back := state.Return{Stage: name}
-	if isLast {
-		back.Tree = stage.Tree
+	back := state.Return{Stage: target.Name, LeftOut: r.leftOut}
+	if isLast && r.leftOut == 0 {
+		back.Tree = r.theirs.Tree
 	}
 	staging := state.Staging{
-		Stage: name, Last: stages.Find(name).Last, Takedowns: g.head.Takedowns.Serial,
-		To: state.StageTrees{Tree: stage.Tree, Content: stage.Content}, Return: &back, Restored: &stage,
+		Stage: target.Name, Last: target.Last, From: target.Tree, Takedowns: r.head.Takedowns.Serial,
+		To: trees, Return: &back, Restored: &lacked,
 	}
-	if err := g.gateway.propose(state.Command{Staging: &staging}).Err; err != nil {
+	if err := r.gateway.propose(state.Command{Staging: &staging}).Err; err != nil {
 		return err
 	}
-	g.replica.log.Warn(describeReturn(back))
+	r.replica.log.Warn(describeReturn(back))
 	return nil
+}
+
+// fetch makes the store hold a stage's tree with those revisions added.
+func (r *revisionReturn) fetch(ctx context.Context, onto object.ID, revisions []state.Revision) (state.StageTrees, error) {
+	theirs := manifest.Tree{Nodes: missed.NewFetcher(r.replica.store, r.from, r.head.Takedowns), Root: r.theirs.Tree}
+	trees, err := r.stageObjects().Graft(ctx, onto, theirs, revisions, r.replica.store.Put)
+	if err != nil {
+		return trees, err
+	}
+	return trees, transfer.Sync(ctx, r.replica.store, r.from, trees.Tree, transfer.SyncOptions{})
+}
+
+// soundAmong fetches revisions one by one, to learn which the old node can give.
+func (r *revisionReturn) soundAmong(ctx context.Context, revisions []state.Revision) (sound []state.Revision, _ error) {
+	for one := range slices.Chunk(revisions, 1) {
+		switch _, err := r.fetch(ctx, object.ID{}, one); {
+		case err == nil:
+			sound = append(sound, one...)
+		case isDamage(err):
+			r.leftOut++
+		default:
+			return nil, err
+		}
+	}
+	return sound, nil
+}
+
+func isDamage(err error) bool {
+	return replication.Refusals(err) > 0 || errors.Is(err, manifest.ErrSkipNode)
 }

@@ -231,11 +231,12 @@ func (g *stageGroup) commitReturn(ctx context.Context, back *state.Return, earli
 
 func describeReturn(back state.Return) string {
 	text := fmt.Sprintf("the recovery lacked versions up to %d, whose changes are now in stage %q", back.Version, back.Stage)
+	damaged := "files or folders"
 	if back.Version == 0 {
-		text = fmt.Sprintf("the recovery lacked staged revisions, which are now in stage %q", back.Stage)
+		text, damaged = fmt.Sprintf("the recovery lacked staged revisions, which are now in stage %q", back.Stage), "revisions"
 	}
 	if back.LeftOut > 0 {
-		text += fmt.Sprintf(", but for %d damaged files or folders that another server may have", back.LeftOut)
+		text += fmt.Sprintf(", but for %d damaged %s that another server may have", back.LeftOut, damaged)
 	}
 	if back.Inexact {
 		text += ", perhaps without some deletions and reverts, since nobody has the version that they followed"

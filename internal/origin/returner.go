@@ -129,6 +129,7 @@ func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.
 			return err
 		}
 		release.Stage = cmp.Or(release.Stage, stage)
+		release.LeftOut += node.revisionsLeftOut
 	}
 	if _, err := node.call(leader.ctx, leftBehindQuery{Release: &release}); err != nil {
 		return err
@@ -141,7 +142,7 @@ func (r *returner) takeStages(leader *leaderState, node *oldNode, pool *fetch.Po
 	if time.Since(node.stagesTaken) > retryReturnAfter { // which change only while it still applies its log
 		theirs, err := node.stages(leader.ctx)
 		if err == nil {
-			err = r.publishes.bringBackStages(leader, node.Address, theirs, pool)
+			node.revisionsLeftOut, err = r.publishes.bringBackStages(leader, node.Address, theirs, pool)
 		}
 		if err != nil {
 			return "", err
@@ -189,6 +190,8 @@ type oldNode struct {
 	control   *control.Client
 
 	stagesTaken time.Time
+	// revisionsLeftOut were damaged there then.
+	revisionsLeftOut int
 }
 
 func (r *returner) dial(old state.LeftNode) *oldNode {

@@ -8,7 +8,7 @@ State: partly fixed (not before an old node is heard)
 
 **Cause.** Old nodes gave back only versions.
 
-**Fix.** The recovered origin also asks for their stages. Revisions that it neither has nor knows to have ended come back with their tree, as a suspended stage under embargo. The stage of the old name is suspended again.
+**Fix.** The recovered origin also asks for their stages. Revisions that it neither has nor knows to have ended come back under embargo, and [join the rest of their stage](returned-revisions-lose-a-stage-remove.md), which is suspended again.
 
 **Test.** `TestRevisionsThatOnlyOldNodesHadReturnAndStopTheRestOfTheirStage`
 

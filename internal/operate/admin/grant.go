@@ -74,7 +74,10 @@ func (a *Admin) addGrant(ctx context.Context, grant control.Grant) error {
 			ended = []string{replaced}
 		}
 	}
-	return a.noteRevoking(ended, func() error { return a.origin.AddGrant(ctx, grant) })
+	if ended == nil {
+		return a.origin.AddGrant(ctx, grant)
+	}
+	return a.noteRevoking(grant.Name, ended, func() error { return a.origin.AddGrant(ctx, grant) })
 }
 
 // GrantAgain finishes a grant with no limits that was interrupted after its file was
@@ -108,7 +111,7 @@ func (a *Admin) Revoke(ctx context.Context, name string) error {
 	if present.Key != "" {
 		keys = append(keys, present.Key)
 	}
-	return a.noteRevoking(keys, func() error {
+	return a.noteRevoking(name, keys, func() error {
 		if err := a.countersign(ctx, revocationsOf(keys)...); err != nil {
 			return err
 		}

@@ -28,6 +28,15 @@ func (a *Admin) Rotate(ctx context.Context, rootKeyFile string) (trust.KeyList, 
 // RotateAbandoning is Rotate that forgets the key lists from number abandon on,
 // which recoveries made whose nodes were never started.
 func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abandon uint64) (trust.KeyList, error) {
+	return a.rotate(ctx, rootKeyFile, rotation{abandon: abandon})
+}
+
+type rotation struct {
+	abandon     uint64
+	onlyCurrent bool // as in [control.Rotation]
+}
+
+func (a *Admin) rotate(ctx context.Context, rootKeyFile string, how rotation) (trust.KeyList, error) {
 	root, err := LoadRootKey(rootKeyFile, a.repo)
 	if err != nil {
 		return trust.KeyList{}, err
@@ -52,7 +61,7 @@ func (a *Admin) RotateAbandoning(ctx context.Context, rootKeyFile string, abando
 		return trust.KeyList{}, err
 	}
 	for hold := time.Second; ; hold *= 2 {
-		chain, err := a.rotateOnce(ctx, root, abandon, saved, hold)
+		chain, err := a.rotateOnce(ctx, root, how, saved, hold)
 		if errors.Is(err, control.ErrHeadMoved) {
 			if hold < control.MaxKeysHold {
 				continue
@@ -87,7 +96,7 @@ func (a *Admin) readChain(ctx context.Context, hold time.Duration) (_ *trust.Cha
 	return chain, keys.Head, nil
 }
 
-func (a *Admin) rotateOnce(ctx context.Context, root RootKey, abandon uint64, saved Saved, hold time.Duration) (*trust.Chain, error) {
+func (a *Admin) rotateOnce(ctx context.Context, root RootKey, how rotation, saved Saved, hold time.Duration) (*trust.Chain, error) {
 	chain, head, err := a.readChain(ctx, hold)
 	if err != nil {
 		return nil, err
@@ -99,7 +108,7 @@ func (a *Admin) rotateOnce(ctx context.Context, root RootKey, abandon uint64, sa
 	if err != nil {
 		return nil, err
 	}
-	known, err := remembered.Extend(chain, abandon)
+	known, err := remembered.Extend(chain, how.abandon)
 	if err != nil {
 		return nil, err
 	}
@@ -118,7 +127,7 @@ func (a *Admin) rotateOnce(ctx context.Context, root RootKey, abandon uint64, sa
 		err = root.saveLists(known, chain.Note(chain.Seq()))
 	}
 	if err == nil {
-		_, err = control.Rotate.Do(ctx, a.origin, control.Rotation{List: chain.Note(chain.Seq()), Secret: secret, Head: head})
+		_, err = control.Rotate.Do(ctx, a.origin, control.Rotation{List: chain.Note(chain.Seq()), Secret: secret, Head: head, OnlyCurrent: how.onlyCurrent})
 	}
 	return chain, err
 }

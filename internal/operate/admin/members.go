@@ -94,7 +94,7 @@ func (a *Admin) RetireMember(ctx context.Context, address, rootKeyFile string) (
 	}
 	defer remaining.Close()
 	remaining.ReadState = a.ReadState
-	list, err := remaining.Rotate(ctx, rootKeyFile)
+	list, err := remaining.rotate(ctx, rootKeyFile, rotation{onlyCurrent: true})
 	if err != nil {
 		return list, fmt.Errorf("%s has been removed, but its disk can sign versions until you run slipway rotate: %w", address, err)
 	}

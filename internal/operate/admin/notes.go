@@ -29,8 +29,8 @@ type Notes struct {
 	Orders  []trust.Order    `json:"orders"`
 	Revoked []string         `json:"revoked,omitempty"` // keys, or their hashes
 	Tags    []checkpoint.Tag `json:"tags,omitempty"`
-	// Revoking are the keys whose revocation was asked for, and never confirmed.
-	Revoking []string `json:"revoking,omitempty"`
+	// Revoking are the keys whose revocation was asked for, and never confirmed, with their names.
+	Revoking map[string]string `json:"revoking,omitempty"`
 }
 
 const (
@@ -92,24 +92,38 @@ func (a *Admin) HasNoted(order trust.Order) bool {
 	return slices.ContainsFunc(notes.Orders, func(noted trust.Order) bool { return noted.File == order.File && !noted.Lifted })
 }
 
-// noteRevoking notes keys around a call that revokes them, since that may land without an answer.
+// noteRevoking notes keys around a call that revokes all of a name's, since that may land without an answer.
+// It also confirms an earlier call, whose keys it no longer sees.
 // It notes nothing for a registrar, since a recovery looks only beside the admin's key.
-func (a *Admin) noteRevoking(keys []string, revoke func() error) error {
-	if len(keys) == 0 || a.key.Role != credential.Admin {
+func (a *Admin) noteRevoking(name string, keys []string, revoke func() error) error {
+	if a.key.Role != credential.Admin {
 		return revoke()
 	}
-	others := func(noted []string) []string {
-		return slices.DeleteFunc(noted, func(key string) bool { return slices.Contains(keys, key) })
+	if len(keys) > 0 {
+		a.note(func(notes *Notes) error {
+			if notes.Revoking == nil {
+				notes.Revoking = map[string]string{}
+			}
+			for _, key := range keys {
+				notes.Revoking[key] = name
+			}
+			return nil
+		})
 	}
-	a.note(func(notes *Notes) error {
-		notes.Revoking = append(others(notes.Revoking), keys...)
-		return nil
-	})
 	if err := revoke(); err != nil {
 		return err
 	}
+	if noted, _ := readNotes(noteFile(a.keyFile, notesSuffix)); len(keys) == 0 && len(noted.Revoking) == 0 { // or there are none
+		return nil
+	}
 	a.note(func(notes *Notes) error {
-		notes.Revoking, notes.Revoked = others(notes.Revoking), append(others(notes.Revoked), keys...)
+		for key, holder := range notes.Revoking {
+			if holder == name {
+				keys = append(keys, key)
+				delete(notes.Revoking, key)
+			}
+		}
+		notes.Revoked = slices.Compact(slices.Sorted(slices.Values(slices.Concat(notes.Revoked, keys))))
 		return nil
 	})
 	return nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -65,5 +66,18 @@ func TestCommandsThatRunTogetherKeepEachOthersNotes(t *testing.T) {
 	all.Wait()
 	if got := len(testrepo.Must(readNotes(file)).Revoked); got != commands {
 		t.Errorf("%d of %d revocations are noted", got, commands)
+	}
+}
+
+func TestARevocationThatIsRunAgainConfirmsTheFirst(t *testing.T) {
+	a := &Admin{keyFile: filepath.Join(t.TempDir(), AdminKeyFile), key: new(credential.Credential)}
+	a.key.Role, a.repo.RootKey = credential.Admin, "root"
+	unanswered := func() error { return os.ErrDeadlineExceeded }
+	_ = a.noteRevoking("ci", []string{"0a1b"}, unanswered)
+	_ = a.noteRevoking("other", []string{"2c3d"}, unanswered)
+	testrepo.Must(0, a.noteRevoking("ci", nil, func() error { return nil }))
+	notes := testrepo.Must(readNotes(a.keyFile + notesSuffix))
+	if !reflect.DeepEqual(notes.Revoked, []string{"0a1b"}) || !reflect.DeepEqual(notes.Revoking, map[string]string{"2c3d": "other"}) {
+		t.Errorf("got %+v", notes)
 	}
 }

@@ -181,7 +181,7 @@ func (r *run) addFiles(e *plan.Evidence) (err error) {
 		for _, key := range notes.Revoked {
 			account.Grants = append(account.Grants, checkpoint.Grant{Key: checkpoint.HashKey(key), State: checkpoint.Revoked})
 		}
-		for _, key := range notes.Revoking {
+		for key := range notes.Revoking {
 			e.Revoking = append(e.Revoking, checkpoint.HashKey(key))
 		}
 		e.Accounts = append(e.Accounts, account)

@@ -55,7 +55,7 @@ type Restart struct {
 func (s *State) restartCheckpoints(r Restart) error {
 	s.Cluster = r.Cluster
 	s.HaltedAt = checkpoint.Position{}
-	s.Late.KeySeq, s.Late.Since, s.Late.Running = r.HeedsFrom, s.Head().Stamp, false
+	s.Late.KeySeq, s.Late.Below, s.Late.Since, s.Late.Running = r.HeedsFrom, 0, s.Head().Stamp, false
 	r.Recoveries = append(r.Recoveries, checkpoint.Recovery{
 		Epoch: s.chain.Latest().Epoch(), Stamp: s.Head().Stamp, HeedsFrom: r.HeedsFrom, LostIDs: r.LostIDs, WantsMissed: r.WantsMissed,
 		LacksFrom: r.LacksFrom, Pruned: r.Pruned,

@@ -125,7 +125,8 @@ func (t *grantTable) Authorize(by credential.Identity, p control.Permission) (co
 // Revoked reports whether a key, or its maker's, is known to have been revoked.
 func (t *grantTable) Revoked(who credential.Identity) bool {
 	g, known := t.grantOf(who)
-	return (known && g.Revoked) || (who.Maker != "" && t.Revoked(who.MadeBy()))
+	nameless := g.Name == "" // only the admin's notes knew of it
+	return (g.Revoked && (known || nameless)) || (who.Maker != "" && t.Revoked(who.MadeBy()))
 }
 
 func (t *grantTable) grantOf(who credential.Identity) (_ grant, known bool) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -114,7 +115,11 @@ func (s *State) rotate(by credential.Identity, r control.Rotation) error {
 	if next := chain.Latest(); next.ID() != s.chain.Latest().Rotate(next.Current().Key, head).ID() {
 		return fail.As(fail.ErrUsage, "the key list does not close the old key at version %d", head)
 	}
-	s.Late = late{}
+	if r.OnlyCurrent && s.AtVersion9() && s.Late.KeySeq != 0 {
+		s.Late.Below = cmp.Or(s.Late.Below, s.chain.Seq())
+	} else {
+		s.Late = late{}
+	}
 	return s.adopt(chain, r.Secret)
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +21,7 @@ import (
 //   - The names of its tags are taken, and so are its write-once paths. Its suites' dates count if they are later.
 //
 // Whoever has the retired key could thus use up names. So this holds only for keys that recoveries retired,
-// only until one is told of a theft or the key is rotated, and for a week after the last recovery at most.
+// only until one is told of a theft or the admin runs rotate, and for a week after the last recovery at most.
 // A revocation or a takedown counts only with its warrant, and then at any time: see warrants.go.
 
 const (
@@ -33,6 +34,7 @@ const (
 type late struct {
 	// KeySeq is the first key list whose checkpoints still count, or 0.
 	KeySeq  uint64 `json:"keys,omitempty"`
+	Below   uint64 `json:"below,omitempty"` // unless 0, the first that doesn't: a removed member has its key
 	Since   int64  `json:"since,omitempty"` // the recovery's stamp, or when the origin first ran after it
 	Running bool   `json:"running,omitempty"`
 	// Orders were given again on a retired key's word, by releases before 0.9.0.
@@ -84,7 +86,7 @@ func InLateWindow(stamp int64, now time.Time) bool { return now.Sub(time.Unix(st
 
 // Heeds reports whether such a checkpoint has a key that still counts.
 func (s *State) Heeds(p checkpoint.Position) bool {
-	return s.Late.KeySeq != 0 && s.Late.KeySeq <= p.KeySeq && p.KeySeq < s.chain.Seq()
+	return s.Late.KeySeq != 0 && s.Late.KeySeq <= p.KeySeq && p.KeySeq < cmp.Or(s.Late.Below, s.chain.Seq())
 }
 
 // LateCommands returns those that take such a checkpoint into force.

@@ -1,10 +1,12 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/protocol/control"
 )
 
 // maxReturns is how many of the latest returns are remembered.
@@ -108,7 +110,27 @@ func (s *State) Lacking(theirs []Stage) (lacked []Stage, _ error) {
 	return lacked, err
 }
 
-// takeBackStage adds [Staging.Restored]. The stage of its old name is suspended too, since that lacks those revisions.
+// HomeFor returns the stage that is to take some revisions of an old node's. That is the one which has others of
+// them. Or else it is an empty one, with a name like theirs.
+func (all Stages) HomeFor(lacked, theirs Stage) (Stage, error) {
+	siblings := map[checkpoint.RevisionHash]bool{}
+	for _, r := range theirs.Revisions {
+		siblings[r.Hash()] = true
+	}
+	for _, stage := range all.Open {
+		clashes := func(r Revision) bool {
+			_, taken := all.revision(control.StageRevision{Name: stage.Name, Revision: r.Number})
+			return taken || r.Number > stage.Last
+		}
+		if slices.ContainsFunc(stage.Revisions, func(r Revision) bool { return siblings[r.Hash()] }) && !slices.ContainsFunc(lacked.Revisions, clashes) {
+			return stage, all.CheckSpareRoom(stage.Name, len(lacked.Revisions))
+		}
+	}
+	_, name, err := all.Restore(lacked)
+	return all.Find(name), err
+}
+
+// takeBackStage adds [Staging.Restored]. The stage of its old name is suspended too, since that may lack those revisions.
 func (s *State) takeBackStage(g Staging) error {
 	stage := *g.Restored
 	if err := s.Staged.CheckSpareRoom(g.Stage, len(stage.Revisions)); err != nil {
@@ -117,6 +139,11 @@ func (s *State) takeBackStage(g Staging) error {
 	if rest := s.Staged.Find(stage.Name); len(rest.Revisions) > 0 {
 		rest.Suspended, rest.Spreading = true, false
 		s.setStage(rest)
+	}
+	if home := s.Staged.Find(g.Stage); len(home.Revisions) > 0 {
+		stage.Revisions = slices.Concat(home.Revisions, stage.Revisions)
+		slices.SortFunc(stage.Revisions, func(a, b Revision) int { return cmp.Compare(a.Number, b.Number) })
+		stage.Opened, stage.ValidFrom = min(stage.Opened, home.Opened), g.Last+1
 	}
 	stage.Name, stage.Last, stage.StageTrees = g.Stage, g.Last+1, g.To
 	stage.Suspended, stage.Spreading = true, false

@@ -97,6 +97,13 @@ func (s *State) WarrantedCommands(found *checkpoint.Checkpoint, admin ed25519.Pu
 		if has && revoked[g.Key] && g.State != checkpoint.Revoked && (w.IsBy(admin) || roleOf(g) == credential.Mirror && s.isByRegistrar(w)) {
 			commands = append(commands, Command{By: by, LateGrant: &LateGrant{fromCheckpoint(g), checkpoint.Revoked, &w}})
 		}
+		delete(revoked, g.Key)
+	}
+	for _, g := range contents.Grants { // a key that the origin never knew may have staged what an old node gives back
+		w, has := found.Warrant(checkpoint.RevocationSubject(g.Key))
+		if _, known := s.checkpoint.Warrant(w.Subject); has && !known && revoked[g.Key] && roleOf(g) == credential.Publisher && w.IsBy(admin) {
+			commands = append(commands, Command{By: by, LateGrant: &LateGrant{fromCheckpoint(g), checkpoint.Revoked, &w}})
+		}
 	}
 	for order, w := range found.OrdersUnknownTo(s.checkpoint) {
 		if !w.IsBy(admin) {

@@ -207,6 +207,8 @@ type Rotation struct {
 	List   []byte `json:"list"`   // the next key list, signed by the root key
 	Secret string `json:"secret"` // the new online key
 	Head   uint64 `json:"head"`   // the last version of the old one
+	// OnlyCurrent casts no doubt on the keys that recoveries retired, whose late checkpoints thus still count.
+	OnlyCurrent bool `json:"only_current,omitempty"`
 }
 
 // A Member is an origin node.

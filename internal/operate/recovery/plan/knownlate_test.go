@@ -44,3 +44,18 @@ func TestKnownARetiredKeyUsesUpNoTagsName(t *testing.T) {
 	tagged := after.Apply(state.Command{By: admin, Tag: &control.Tagging{Name: "stable", Version: after.Head().Version}})
 	testbug.Known(t, "lost-disks-key-erases-a-file-after-recover", tagged.Err)
 }
+
+func TestARemovalsRotationEndsOnlyTheRemovedMembersKey(t *testing.T) {
+	lost := newOrigin(true).publish()
+	after := onBackup(lost).recovered(t)
+	removed := after.Checkpoint().Position()
+	for range 2 {
+		after.rotateFor(control.Rotation{OnlyCurrent: true})
+		if !after.Heeds(lost.Checkpoint().Position()) || after.Heeds(removed) {
+			t.Error("it heeds the wrong key's checkpoints")
+		}
+	}
+	if after.rotate().Heeds(lost.Checkpoint().Position()) {
+		t.Error("the admin's own rotation has left the lost disk's key heeded")
+	}
+}

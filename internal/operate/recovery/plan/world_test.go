@@ -129,10 +129,13 @@ func (o origin) lift(id uint64) {
 	o.lifted[o.Takedowns().Orders[id-1].File] = true
 }
 
-func (o origin) rotate() origin {
+func (o origin) rotate() origin { return o.rotateFor(control.Rotation{}) }
+
+func (o origin) rotateFor(r control.Rotation) origin {
 	secret, next := o.newKey()
-	head := o.Head().Version
-	o.do(state.Command{Rotate: &control.Rotation{List: must(o.rootKey.SignKeyList(o.Chain().Latest().Rotate(next.Public(), head))), Secret: secret, Head: head}})
+	r.Secret, r.Head = secret, o.Head().Version
+	r.List = must(o.rootKey.SignKeyList(o.Chain().Latest().Rotate(next.Public(), r.Head)))
+	o.do(state.Command{Rotate: &r})
 	return o
 }
 
