@@ -61,19 +61,20 @@ One origin node and its publishers shared four cores of a machine whose other co
 |---|---|---|---|
 | Peak, with 1.7 million packages, five suites in `xz -9`, three updates at once and `GOMAXPROCS=16` | 1,403 MiB; the updates took 35 s | 755 MiB; 12 s | Under 1 GiB |
 | Updating one of 2,000 repositories, three times | 0.20 to 0.25 s | 0.04 to 0.05 s | |
-| One of 80,000 | 55 to 61 s | 0.03 to 0.06 s; up to 0.35 s while the import's patches are still being made | Twice the row above |
+| One of 80,000 | 55 to 61 s | 0.03 to 0.06 s; up to 0.35 s just after the import, while the patch maker was still busy with it | Twice the row above |
 | The first update of those after a restart | Not measured | 12 to 13 s | |
 | A fix beside 150 Debian-sized lists, in CPU | 4.2 to 5.3 s | 0.01 to 0.02 s | 0.5 s |
-| The first after a restart | RESTART08 | 0.44 s, of which 0.17 s is CPU | 0.5 s |
+| The first after a restart | 18 s, and 30 s of CPU | 0.44 s, of which 0.17 s is CPU | 0.5 s |
 | Ten gzip lists to a fast mirror, the two updates | 5.0 and 4.5 s | 4.1 and 3.7 s | No slower |
 | A suite's first ten lists over its pool, in CPU | 6.3 s | 6.3 s | |
 
-In the run with 150 lists each suite's import took 8 to 10 s on 0.8.0, and 11 to 15 s now. The machine's load differed, and the last row, measured back to back on a smaller pool, shows no difference. That isn't settled.
+In the run with 150 lists each suite's import took 6 to 20 s on 0.8.0, over two runs, and 11 to 15 s now. The machine's load moved more than that, and the last row, measured back to back on a smaller pool, shows no difference. It wants a quiet machine.
 
 ## Wrong guesses
 
 - **That a count of indexes bounds the catalog.** A list 2,000 folders deep had 2,000 bases. The limit is now in bytes, and a flat list has 16 bases.
 - **That a proof need only follow what was lost.** A partial archive's declared names were then looked up at each update: 60,000 nodes in a test that allows 100.
+- **That refusing what couldn't be read would refuse nothing sound.** A pacman database with a field of 18 MB had only ever passed as "no index". Its fields are now read as a stream.
 - **That the tests' own archives were sound.** Two had a `Release` with no plain `Packages`. Real apt skipped such a list, so the tests were mended.
 
 ## What is left

@@ -11,3 +11,6 @@ State: fixed
 **Fix.** The catalog is a pair of copy-on-write trees that a change edits. Indexes are filed by where their names lead, so a change meets only those. [The design](../index-check.md) has the figures.
 
 **Test.** `TestWorkDoesNotFollowTheNumberOfRepositories`.
+
+After that the case still failed once, with 240 ms for the other file. A profile showed the patch maker, which spent seconds after the import comparing each tiny new file with a neighbour's.
+It now seeks no counterpart for a new file under 512 bytes (`TestATinyNewFileGetsNoCounterpart`), so such a file is always sent whole.

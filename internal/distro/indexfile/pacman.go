@@ -2,7 +2,7 @@ package indexfile
 
 import (
 	"archive/tar"
-	"bytes"
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
@@ -20,9 +20,8 @@ const (
 
 // parsePacman reads a database: a tar with a file "desc" for each package.
 func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ error) {
-	memory := scratch{meter: plain.meter}
 	var file File
-	var desc bytes.Buffer
+	desc := bufio.NewReaderSize(nil, 2*maxPath)
 	counted := &io.LimitedReader{R: plain, N: maxPlain}
 	members := tar.NewReader(counted)
 	for count := 0; info.Recognized || count < maxLeadingMembers; count++ {
@@ -42,20 +41,17 @@ func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ e
 		if err != nil {
 			return info, err
 		}
-		if header.Size > maxRecord && (!info.Recognized || path.Base(header.Name) == "desc") {
+		if header.Size > maxRecord && !info.Recognized && path.Base(header.Name) != "desc" {
 			return info, errTooLong
 		}
 		if path.Base(header.Name) != "desc" {
 			continue
 		}
-		if err := memory.need(2 * int(header.Size)); err != nil {
+		desc.Reset(members)
+		if err := readDesc(desc, &file, &info); err != nil {
 			return info, err
 		}
-		desc.Reset()
-		if _, err := desc.ReadFrom(members); err != nil {
-			return info, err
-		}
-		if readDesc(desc.Bytes(), &file, &info); len(file.Name) == 0 {
+		if len(file.Name) == 0 {
 			return info, fmt.Errorf("%.200q names no file", header.Name)
 		}
 		if info.Recognized = true; format == PacmanFiles {
@@ -67,22 +63,43 @@ func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ e
 }
 
 // readDesc reads a package's fields, each of which is a line such as %NAME%, its values, and an empty line.
-func readDesc(desc []byte, file *File, info *Info) {
+// It takes only the start of a long line.
+func readDesc(desc *bufio.Reader, file *File, info *Info) error {
 	file.reset()
-	for field := range bytes.SplitSeq(desc, []byte("\n\n")) {
-		name, value, _ := bytes.Cut(bytes.Trim(field, "\n"), []byte("\n"))
-		switch string(name) {
-		case "%FILENAME%":
-			file.Name = append(file.Name[:0], value...)
-		case "%CSIZE%":
-			file.Size = info.size(value)
-		case "%SHA256SUM%":
-			file.setSum(SHA256, value)
-		case "%MD5SUM%":
-			file.setSum(MD5, value)
-		case "%PGPSIG%":
-			file.Signed = len(value) > 0
+	defer file.keepStrongest()
+	var name []byte
+	for values, inLine := 0, false; ; {
+		line, goesOn, err := desc.ReadLine()
+		switch {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case inLine:
+		case len(line) == 0:
+			name = name[:0]
+		case len(name) == 0:
+			name, values = append(name, line...), 0
+		default:
+			if values++; values == 1 {
+				setField(file, info, name, line)
+			}
 		}
+		inLine = goesOn
 	}
-	file.keepStrongest()
+}
+
+func setField(file *File, info *Info, name, value []byte) {
+	switch string(name) {
+	case "%FILENAME%":
+		file.Name = append(file.Name[:0], value...)
+	case "%CSIZE%":
+		file.Size = info.size(value)
+	case "%SHA256SUM%":
+		file.setSum(SHA256, value)
+	case "%MD5SUM%":
+		file.setSum(MD5, value)
+	case "%PGPSIG%":
+		file.Signed = true
+	}
 }

@@ -172,6 +172,7 @@ func TestWhatClientsPassOverIsPassedOver(t *testing.T) {
 	}{
 		"zeros after gzip":     {Pacman, string(testindex.Gzip(database)) + padding, "a -1"},
 		"one zero after gzip":  {AptList, string(testindex.Gzip([]byte("Filename"), []byte(": a\n"))) + "\x00", "a -1"},
+		"a long field":         {Pacman, tarOf("a-1/desc", "%LICENSE%\n"+strings.Repeat("x", maxRecord)+"\n\n%FILENAME%\na\n"), "a -1"},
 		"zeros after zstd":     {Pacman, string(testindex.Zstd(database)) + padding, "a -1"},
 		"its own signature":    {Release, "SHA256:\n 0 1 Release.gpg\n 0 1 a\n", "a 1 sha256:0"},
 		"a package with a URL": {Primary, `<m><package><location href="http://example.org/a"/></package></m>`, ""},

@@ -153,6 +153,9 @@ func estimate(ctx context.Context, objects object.Getter, candidates []candidate
 	return forecasts, group.Wait()
 }
 
+// minGuessed is the size of the smallest new file whose counterpart is sought. A patch would take much of a smaller one to name the two.
+const minGuessed = 512
+
 // findCandidates also returns the new bytes in all changed files, with a counterpart or without.
 func findCandidates(ctx context.Context, s *store.Store, from, to object.ID, spread ...object.ID) (candidates []candidate, changed uint64, _ error) {
 	nodes := s.Nodes()
@@ -173,7 +176,7 @@ func findCandidates(ctx context.Context, s *store.Store, from, to object.ID, spr
 			continue
 		}
 		base := change.Old
-		if base.Kind != manifest.File {
+		if base.Kind != manifest.File && change.New.Size >= minGuessed {
 			if base, err = older.find(ctx, change.Path, manifest.File); err != nil {
 				return nil, 0, err
 			}

@@ -121,3 +121,14 @@ func TestALinkThatOutrunsTheOriginDoesNotWait(t *testing.T) {
 		t.Errorf("100 Mbit/s waits %v, where whole objects take 80 s", wait)
 	}
 }
+
+func TestATinyNewFileGetsNoCounterpart(t *testing.T) {
+	for size, want := range map[int]int{minGuessed - 1: 0, minGuessed: 1} {
+		s := newStore(t)
+		from := edit(t, s, object.ID{}, 1, files{"tool_1.deb": bytes.Repeat([]byte("1"), size)})
+		to := edit(t, s, from, 2, files{"tool_2.deb": bytes.Repeat([]byte("2"), size)})
+		if candidates, changed, err := findCandidates(t.Context(), s, from, to); len(candidates) != want || changed != uint64(size) || err != nil {
+			t.Errorf("%d bytes gave %d candidates and %d changed bytes: %v", size, len(candidates), changed, err)
+		}
+	}
+}
