@@ -34,7 +34,7 @@ var unprobed = []string{
 	wire.PathOffers, wire.PathHead, wire.PathRoot, wire.PathKeyList, wire.PathHeartbeat, wire.PathMirrors, wire.PathTakedowns,
 	wire.PathCheckpointNote, wire.PathCheckpoint, wire.PathTag, wire.PathGaps, wire.PathDisplacedNote, wire.PathDisplaced, wire.PathWatermark,
 	wire.PathStatus, wire.PathFleet, "/latest", "/robots.txt", "/healthz", "/metrics", "/", "/versions", "/slipway-files/",
-	wire.PathRootsBefore, wire.PathFence, wire.PathSlowPatches, wire.PathMoreShreds, wire.PathCaches, "/sponsors",
+	wire.PathRootsBefore, wire.PathFence, wire.PathSlowPatches, wire.PathMoreShreds, wire.PathCaches, wire.PathWarrants, "/sponsors",
 	wire.PathShreds, // tested in package origin, which makes the bundles
 }
 
