@@ -27,7 +27,7 @@ A stamp shows any change to an entry that a step saw. It can't show a file that 
 | Use the audit log for every path, and no stamps | One mechanism, but a lost segment would then put every path in doubt. |
 | **The audit log for just those paths** | Chosen. Each segment is read once. Reverts' paths are kept by hash, and after a partial landing or drop all versions' are. |
 
-Where the log lacks versions, their retained trees are compared. Only if those have gone too do a stage's new files conflict.
+Where the log lacks versions, their retained trees are compared. Only if those have gone too, after damage, do a stage's new files conflict.
 
 ## The model
 
@@ -38,6 +38,7 @@ On 0.8.0, 11 of its 16 runs fail: for landings that pass wrongly, false conflict
 
 - *A step that rests on a landed revision can accept nothing.* That was 0.8.0's rule, and the first fix kept it. The model found it in two of four runs: a restaging with `--base` was forgotten when an unrelated revision landed.
   The step's entry now counts unless the log shows that a landing has written the path since.
+- *Versions that a recovery never had can count as possible reverts.* Mirrors skip versions, so the drill of an ordinary recovery from a backup then had every stage refused. [That stays open](bugs/revert-that-no-server-kept-is-undone-by-a-recovered-stage.md).
 - *The older models would notice the new rules.* Both passed unchanged. One copies the code's adding up, and the other never lands a part.
 - *A test of a race shows it.* The first check of a take-out's order read the log from the wrong end, and passed on 0.8.0.
 

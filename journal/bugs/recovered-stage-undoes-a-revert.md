@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestARevertIsFoundWhateverTheAuditLogHasLost`. The case failed before, and passes.
 
-**Cost.** A staged new file that was also published and plainly deleted just before a recovery conflicts. So do all new files, if the recovery lacks some versions in between.
+**Cost.** A staged new file that was also published and plainly deleted just before a recovery conflicts. If no server had those versions, [the revert is still undone](revert-that-no-server-kept-is-undone-by-a-recovered-stage.md).

@@ -30,7 +30,7 @@ type past struct {
 	// These have each path's last such version. Unless some revisions have ended, only reverts are kept.
 	reverted, changed, landed map[pathHash]moment
 	lastReverted              uint64
-	// lost is the last version of which nothing tells.
+	// lost is the last version whose act is damaged, and whose tree has gone.
 	lost moment
 }
 
@@ -106,7 +106,7 @@ func (p *past) read(ctx context.Context, now state.Record, retained func() []tru
 			return err
 		}
 		if !known {
-			gap = &moment{version: act.Version + 1, nextRevision: at.nextRevision}
+			gap = &moment{version: act.Version + 1, nextRevision: at.nextRevision, unsure: at.unsure}
 		}
 	}
 	if gap != nil {
@@ -163,7 +163,8 @@ func keepLater(in map[pathHash]moment, path pathHash, at moment) {
 }
 
 // readVersions compares the trees of the versions that the log lacks, from one and before another, and returns the last.
-// Any deletion among them may have been a revert.
+// Any deletion among them may have been a revert. Those that a recovery has adopted and no server had are not held
+// against the stage, which has been resumed since: mirrors skip versions, so that would refuse nearly every one.
 func (p *past) readVersions(ctx context.Context, roots []trust.SignedRoot, from uint64, before moment) (last uint64) {
 	if len(roots) == 0 {
 		return 0
@@ -183,7 +184,7 @@ func (p *past) readVersions(ctx context.Context, roots []trust.SignedRoot, from 
 		}
 		isKnown := i >= 0 && roots[i].Version == at.version && (roots[i].Parent.IsZero() || roots[i].Parent == parent.ID())
 		if !isKnown || !p.noteChanges(manifest.Diff(ctx, p.objects.Store.Nodes(), parent.Tree, roots[i].Tree), at) {
-			if at.version > p.lost.version {
+			if at.version > p.lost.version && !before.unsure {
 				p.lost = at
 			}
 			break

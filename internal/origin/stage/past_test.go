@@ -1,15 +1,18 @@
 package stage
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -47,7 +50,8 @@ func TestARevertIsFoundWhateverTheAuditLogHasLost(t *testing.T) {
 		"reverted first, on 0.8.0": {[]control.Act{first, published, reverted, own, last}, 0, nil, commit.Unseen{}},
 		"deleted":                  {[]control.Act{first, own, published, deleted, last}, 2, nil, commit.Unseen{}},
 		"adopted":                  {[]control.Act{first, own, published, deleted, last, recovered}, 2, nil, unsure},
-		"adopted with a gap":       {[]control.Act{first, own, skipping, recovered}, 2, roots[3:], commit.Unseen{Lost: true}},
+		"adopted with a gap":       {[]control.Act{first, own, skipping, recovered}, 2, roots[3:], commit.Unseen{}},
+		"adopted with no paths":    {[]control.Act{first, own, skipping, recovered}, 2, roots, unsure},
 		"damaged":                  {[]control.Act{lost, last}, 2, roots, unsure},
 		"damaged to its end":       {[]control.Act{first, lost}, 2, roots, unsure},
 		"damaged, on 0.8.0":        {[]control.Act{lost, last}, 0, roots, unsure},
@@ -67,4 +71,24 @@ func TestARevertIsFoundWhateverTheAuditLogHasLost(t *testing.T) {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
 	}
+}
+
+func TestKnownARevertThatARecoveryHasNoTraceOfIsNotUndone(t *testing.T) {
+	revision := state.Revision{Number: 1, Before: 2}
+	p := newPast(Objects{Store: testrepo.Must(store.Open(t.TempDir(), store.Options{NoReserve: true}))}, state.Stage{Name: "s", Opened: 1, Last: 1, Revisions: []state.Revision{revision}})
+	defer p.objects.Store.Close()
+	now := state.Record{Pending: []state.Entry{
+		{Act: control.Act{Action: control.Published, Version: 4, PathsUnknown: true}}, // 2 has published the file, and 3 reverted it
+		{Act: control.Act{Action: control.Recovered, Version: trust.EpochSize + 1}},
+	}}
+	if err := p.read(t.Context(), now, func() []trust.SignedRoot {
+		return []trust.SignedRoot{{Root: trust.Root{Version: 4, Parent: object.Sum(nil)}}}
+	}); err != nil {
+		t.Fatal(err)
+	}
+	var fault error
+	if p.unseenBy(history{Change: link("f", "bad"), accepted: acceptanceOf(revision)}) == (commit.Unseen{}) {
+		fault = errors.New("the file would land")
+	}
+	testbug.Known(t, "revert-that-no-server-kept-is-undone-by-a-recovered-stage", fault)
 }
