@@ -41,11 +41,13 @@ type history struct {
 	behindSince atomic.Pointer[time.Time]
 }
 
-// past never changes, nor does anything that it points to.
+// past never changes, but that its filter gains bits.
 type past struct {
 	versions []*retained // newest first
 	progress
-	replaced chan struct{}
+	lost      *lostFilter
+	anyFailed bool
+	replaced  chan struct{}
 }
 
 // progress says how far a history can be relied on.
@@ -86,7 +88,9 @@ func (c comparison) hasLostAny(keys []uint64) bool {
 
 func newHistory(c *cache.Cache, server *serve.Server, manifests *cache.Manifests, offer *offer, file string) *history {
 	h := &history{cache: c, server: server, manifests: manifests, offer: offer, file: file}
-	h.past.Store(readPast(file))
+	saved := readPast(file)
+	saved.lost = newLostFilter(saved.versions)
+	h.past.Store(saved)
 	return h
 }
 
@@ -145,22 +149,23 @@ func (h *history) findBefore(ctx context.Context, lacking trust.SignedRoot, file
 func (h *history) findSoFar(ctx context.Context, lacking trust.SignedRoot, file string) (source, error) {
 	ctx, cancel := context.WithTimeout(ctx, historyWait)
 	defer cancel()
-	steps, unsearched := h.appendSteps(ctx, nil, lacking, file)
-	if unsearched != nil {
+	p := h.past.Load()
+	way := &steps{of: file, among: p.lost}
+	unsearched := way.add(ctx, h.manifests, lacking)
+	if unsearched != nil || len(way.keys) == 0 && !p.anyFailed {
 		return source{}, unsearched
 	}
-	p := h.past.Load()
 	first, _ := p.index(lacking.Version - 1)
 	passedOver := false
 	for _, v := range p.versions[first:] {
-		lost := v.hasLostAny(steps)
+		lost := v.hasLostAny(way.keys)
 		if !lost && !v.failed && (!passedOver || v.Next.IsZero()) {
 			continue
 		}
 		if lost && unsearched != nil || ctx.Err() != nil {
 			return source{}, serve.Unavailable(errNoHistory)
 		}
-		entry, err := h.lookUp(ctx, v.root, file, &steps)
+		entry, err := h.lookUp(ctx, v.root, way)
 		if err == nil && entry.Kind == manifest.File {
 			return source{root: v.root, entry: entry}, nil
 		}
@@ -172,11 +177,11 @@ func (h *history) findSoFar(ctx context.Context, lacking trust.SignedRoot, file 
 }
 
 // lookUp finds a path in a version, and adds its steps there. Only a version that is needed is named to the servers, since that holds it.
-func (h *history) lookUp(ctx context.Context, root trust.SignedRoot, file string, steps *[]uint64) (entry manifest.Entry, err error) {
+func (h *history) lookUp(ctx context.Context, root trust.SignedRoot, way *steps) (entry manifest.Entry, err error) {
 	brief, cancel := context.WithTimeout(ctx, 2*versionWait)
 	defer cancel()
-	if *steps, err = h.appendSteps(brief, *steps, root, file); err == nil {
-		entry, err = h.manifests.Find(brief, root, file)
+	if err = way.add(brief, h.manifests, root); err == nil {
+		entry, err = h.manifests.Find(brief, root, way.of)
 	}
 	if (err != nil || entry.Kind == manifest.File) && h.isGone(ctx, root) {
 		err = errExpired
@@ -196,22 +201,29 @@ func (h *history) isGone(ctx context.Context, root trust.SignedRoot) bool {
 	return errors.Is(err, errExpired) || disowned != nil
 }
 
-// appendSteps adds the keys of every folder and name on the way to a path in a version, as spelled before and after each symlink.
-func (h *history) appendSteps(ctx context.Context, steps []uint64, root trust.SignedRoot, file string) ([]uint64, error) {
-	ctx, tree := serve.ForVersion(ctx, root.Version), h.manifests.Tree(root)
+// steps are the folders and names on the way to a path that some version may have lost.
+type steps struct {
+	of    string
+	among *lostFilter
+	keys  []uint64
+}
+
+// add adds those in a version, as spelled before and after each symlink.
+func (s *steps) add(ctx context.Context, manifests *cache.Manifests, root trust.SignedRoot) error {
+	ctx, tree, file := serve.ForVersion(ctx, root.Version), manifests.Tree(root), s.of
 	for range manifest.MaxSymlinks + 1 {
 		here, step, onward := manifest.Entry{Kind: manifest.Dir, Tree: root.Tree}, "", ""
 		for name := range strings.SplitSeq(file, "/") {
 			step = manifest.Join(step, name)
-			if key := pathKey(step); !slices.Contains(steps, key) {
-				steps = append(steps, key)
+			if key := pathKey(step); s.among.mayHave(key) && !slices.Contains(s.keys, key) {
+				s.keys = append(s.keys, key)
 			}
 			if here.Kind != manifest.Dir {
 				continue
 			}
 			var err error
 			if here, err = tree.Child(ctx, here, name); err != nil {
-				return steps, err
+				return err
 			}
 			if here.Kind == manifest.Symlink && !path.IsAbs(here.Target) {
 				onward = path.Join(path.Dir(step), here.Target, file[len(step):])
@@ -221,5 +233,5 @@ func (h *history) appendSteps(ctx context.Context, steps []uint64, root trust.Si
 			break
 		}
 	}
-	return steps, nil
+	return nil
 }

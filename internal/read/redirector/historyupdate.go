@@ -66,7 +66,9 @@ func (h *history) run(ctx context.Context) {
 
 func (r *revision) publish() {
 	if last := r.of.past.Load(); last.progress != r.progress || !slices.Equal(last.versions, r.versions) {
-		close(r.of.past.Swap(&past{versions: slices.Clone(r.versions), progress: r.progress, replaced: make(chan struct{})}).replaced)
+		next := &past{versions: slices.Clone(r.versions), progress: r.progress, lost: r.lost, replaced: make(chan struct{})}
+		next.anyFailed = slices.ContainsFunc(r.versions, func(v *retained) bool { return v.failed })
+		close(r.of.past.Swap(next).replaced)
 	}
 }
 
@@ -191,6 +193,7 @@ func (r *revision) compare(ctx context.Context, root, next trust.SignedRoot) (co
 		}
 	}
 	slices.Sort(lost)
+	r.lost.add(lost)
 	return comparison{Next: next.ID(), Lost: slices.Clone(lost)}, nil
 }
 
@@ -199,6 +202,7 @@ func (r *revision) prune(ctx context.Context) {
 	asking, cancel := context.WithTimeout(ctx, 2*versionWait)
 	defer cancel()
 	if expired, err := r.session.Expired(asking); err == nil && r.drop(expired) {
+		r.lost = newLostFilter(r.versions)
 		r.compareAll(ctx) // which clears a tagged version whose successor has gone
 		r.publish()
 	}
