@@ -119,6 +119,8 @@ type Config struct {
 	// Memory is what the whole process may use, of which the Server takes its part.
 	// The default is [DefaultMemory] on a mirror, and four times that on an origin node.
 	Memory units.Bytes
+	// MostCached, unless zero, bounds the files that the Server keeps in memory, for a process that has caches of its own.
+	MostCached units.Bytes
 	// HTTPS says that connections may use TLS, which takes more of that.
 	HTTPS bool
 	// MaxConnections defaults to what fits the memory and the limit on open files.

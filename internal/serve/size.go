@@ -26,6 +26,7 @@ const (
 
 // size is how a server divides its memory. Connections and the cache share half of it.
 type size struct {
+	mostCached      int
 	connections     int
 	connectionBytes int
 	cache           int // bytes, while there are no connections
@@ -60,6 +61,7 @@ func sizeWithin(c Config, files int) size {
 	s := size{
 		connectionBytes: plainBytes,
 		cache:           56<<20 + (memory-int(usual))/2,
+		mostCached:      int(cmp.Or(c.MostCached, math.MaxInt)),
 		unsent:          memory / 5,
 		scale:           int64(min(memory/int(DefaultMemory), 16)),
 	}
@@ -75,5 +77,5 @@ func sizeWithin(c Config, files int) size {
 
 // cacheRoom is how large the cache may be beside that many connections.
 func (s size) cacheRoom(connections int) int {
-	return max(s.cache-connections*s.connectionBytes, minCacheBytes)
+	return max(min(s.cache-connections*s.connectionBytes, s.mostCached), minCacheBytes)
 }

@@ -48,6 +48,8 @@ const (
 	missTimeout = 8 * time.Second
 	// memory is what the server sizes its caches and its limit on connections by.
 	memory = 600 << 20
+	// fileMemory is the part of that for indexes. The manifests and a full table of visits take most of the heap.
+	fileMemory = 96 << 20
 	// manifestMemory holds the folders of about 2.5 million files. Those of a larger tree are read from disk.
 	manifestMemory = 224 << 20
 	// preloadFor bounds the time for which a start reads those from disk. Meanwhile the port is closed, and clients go to a peer.
@@ -111,6 +113,7 @@ func Open(c Config) (_ *Redirector, err error) {
 	serving := r.cache.ServerConfig()
 	status := &statusHandler{Node: serving.Node}
 	serving.Node, serving.HTTPS, serving.Memory = status, c.HasTLS(), memory
+	serving.MostCached = fileMemory
 	r.server = serve.New(serving)
 
 	r.manifests = r.cache.NewManifests(manifestMemory)
