@@ -150,6 +150,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [visits-by-rounds](visits-by-rounds.md) | Where did a visit end, in 0.8.0? |
 | | [host](host.md) | Who owns the ports and certificates, and how does ACME work under a shared name? |
 | | [redirector-speed](redirector-speed.md) | What does a redirect cost, and what do 100 packages at 80 ms? |
+| | [redirector-history](redirector-history.md) | How does a redirector find a deleted package, and when does it commit to a version? |
 | | [redirector-liveness](redirector-liveness.md) | How does a redirector know which mirrors are alive? |
 | | [redirector-peers](redirector-peers.md) | How do three redirectors agree? |
 | | [cdn](cdn.md) | How is an unchanged package a hit in every version? |

@@ -353,3 +353,10 @@ func TestMemoryAndOpenFilesDecideTheConnections(t *testing.T) {
 		}
 	}
 }
+
+func TestABoundOnTheCacheLeavesTheConnectionsTheirRoom(t *testing.T) {
+	free, bound := sizeWithin(Config{Memory: 600 << 20}, 1<<20), sizeWithin(Config{Memory: 600 << 20, MostCached: 96 << 20}, 1<<20)
+	if bound.cacheRoom(0) != 96<<20 || bound.cacheRoom(2000) != 96<<20 || bound.cacheRoom(6000) != free.cacheRoom(6000) || bound.connections != free.connections {
+		t.Errorf("got %+v", bound)
+	}
+}

@@ -16,6 +16,7 @@ version down, nobody has the signed nodes that would prove the file unchanged, a
 nodes of every version that they skip, which the slowest can't afford, and keep trees without their files, which a store can't. A client's cache wouldn't do:
 in the case the reader never saw that folder's node. Nor would stamps: a file in a later version that is dated before the pinned one looks unchanged, but
 an import with `--keep-times` has such dates too, so a session could be given a file that its version never had. Neither was tried.
+A later model looked at keeping the nodes that come with each announcement, which a fast mirror already stores. They would need a new kind of ref, for trees without their files, in clean-up, repair and recounts, and the mirror that missed the announcement would still lack them. That wasn't built either.
 
 **Test** `fallback_test.go` and `TestTheCacheNeverCostsTheFloorItsRoom`. Seen to fail without the fix. Four cases pass.
 `TestKnownAMirrorThatSkippedTheVersionGivesAnUnchangedFile` shows the fifth.
