@@ -73,7 +73,7 @@ The lab's run is still to come.
 ## What it costs
 
 On two cores of a very busy machine, in two runs each, a package's redirect took 39 and 45 µs of CPU at full load, where 0.8.0's took 38 and 41. An index took 221 and 253 µs at 4,000 a second, where it took 159 and 186.
-At a lone redirector an index also waits for a sync, which on that disk raised the median from 0.3 ms to 3 and 41. One run of `BenchmarkRedirects`, before the ledger was spared two of its passes through JSON, gave half of 0.8.0's rate. That was not repeated, and needs a quiet machine.
+At a lone redirector a visit's first request for each entry point also waits for a sync, which on that disk raised the median from 0.3 ms to 3 and 41. One run of `BenchmarkRedirects`, before the ledger was spared two of its passes through JSON, gave half of 0.8.0's rate. That was not repeated, and needs a quiet machine.
 A visit takes about 600 bytes, by a count of its fields, where it took 250, and the table may take 200 MiB.
 
 ## Wrong guesses

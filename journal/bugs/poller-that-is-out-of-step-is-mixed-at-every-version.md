@@ -12,6 +12,6 @@ State: fixed; its mirror image is a limit
 
 **Test.** `TestAPollerWithAPauseInEachCommandIsNotMixed`.
 
-**Cost.** Such a poller is stale for a minute if it rests three times as long as it pauses, and otherwise for about 70 polls. Its requests are also those of a loop that rests for under 3 s and waits for longer than that on a third party. That loop is now the one that is mixed, as seldom as this one moves.
+**Cost.** Such a poller is stale for a minute if it rests twice as long as it pauses, and otherwise for about 70 polls. Its requests are also those of a loop that rests for under 3 s and waits for longer than that on a third party. That loop is now the one that is mixed, as seldom as this one moves.
 
 **What failed.** At first every such poller waited for the 70 polls, which the tester reported as [a bug of its own](poller-that-is-out-of-step-stays-stale.md).

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A round could begin elsewhere than the visit did only if the visit's first entry point followed another within 0.5 s.
 
-**Fix.** By a model. After a minute, a pause of under 3 s will do, if the rest is three times as long. For dnf and zypper the rest must follow no list, since they may spend it reading.
+**Fix.** By a model. After a minute, a pause of under 3 s will do, if the rest is twice as long. For dnf and zypper the rest must follow no list, since they may spend it reading.
 
 **Test.** `TestAPollerWithAPauseInEachCommandIsNotMixed`, and `TestALoopOfDnfsThatTakeLongOverTheirFirstListIsNotMixed` for the other side.
 
-**Cost.** A loop that waits on a third party for 3 s, and for three times as long as it rests, can be mixed once a minute.
+**Cost.** A loop that waits on a third party for 3 s, and for twice as long as it rests, can be mixed once a minute.

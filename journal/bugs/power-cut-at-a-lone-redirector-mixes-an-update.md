@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** The file of visits was never synced.
 
-**Fix.** By a model. A redirector with no peers syncs it before it answers. Requests that wait together share one sync.
+**Fix.** By a model. A redirector with no peers syncs it before it answers, if the visit has begun, moved or read a new index. Requests that wait together share one sync.
 
 **Test.** `TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion` checks the order of the calls. Only the case cuts a disk's power.
 
-**Cost.** One sync's wait for each index and lone file, at a lone redirector. On a full disk it goes on without. Peers don't sync, so a power cut of all three at once still loses their last visits.
+**Cost.** One sync's wait for each of those. A power cut can still make a visit seem silent for as long as the kernel kept its later writes, usually 30 s. On a full disk it goes on without. Peers don't sync, so a power cut of all three at once still loses their last visits.
 
-**What failed.** On paper: keeping to the old version for two minutes after an unclean start needs no sync, but a stale visit may have been on a still older one.
+**What failed.** A sync for every request. A tester found that curl took 5 s over 300 packages, where it had taken 0.1. On paper: keeping to the old version for two minutes after an unclean start needs no sync, but a stale visit may have been on a still older one.

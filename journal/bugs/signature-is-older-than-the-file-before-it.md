@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestAFileAndItsSignatureAgreeInEitherOrder`, seen to fail without the fix, and `TestDownloadsAloneAreAlwaysTheNewest`.
 
-**Cost.** A lone file now takes a round of the peers' agreement, or a sync at a lone redirector. After a changed signature, a download can be stale until two minutes of silence. A visit remembers only its last four downloads.
+**Cost.** A lone file now takes a round of the peers' agreement. After a changed signature, a download can be stale until two minutes of silence. A visit remembers only its last four downloads.

@@ -184,7 +184,7 @@ func (g *Group) round(ctx context.Context, key Key, b ballot, batch []*change, t
 	}
 	next.promised = b
 	_, err = g.poll(ctx, message{Step: stepWrite, Floor: next.visit.Version, Record: recordOf(key, next)})
-	if len(g.links.others()) == 0 { // so only the disk can give it back after a power cut
+	if len(g.links.others()) == 0 && next.visit.MustOutlast(found.latest.visit) { // so only the disk can give it back after a power cut
 		g.log.sync()
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
@@ -48,6 +49,15 @@ func TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion(t *testing.T) {
 			}
 			g.log.syncing.Unlock()
 			time.Sleep(visit.Linger)
+		}
+		for i, r := range []visit.Request{{Path: "InRelease"}, {Path: "a.deb", Role: visit.File}, {Path: "Release"}} {
+			_, err := g.Update(ctx, 3, func(v visit.Visit, newest uint64) visit.Visit {
+				return v.Ask(r, visit.Offer{Version: newest}, time.Now())
+			})
+			synctest.Wait()
+			if isSynced := g.log.synced == g.log.written; err != nil || i > 0 && isSynced != (r.Path == "Release") {
+				t.Errorf("after %s it has synced: %v, %v", r.Path, isSynced, err)
+			}
 		}
 		stop()
 		running.Wait()

@@ -104,7 +104,7 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 	case name != o.First && beforeFirst == 0: // which is no longer asked for
 		return rest >= longest.Gap, inTurn
 	case name != o.First: // whose pause must be too short for a rest, while this one can't be spent on lists
-		isShort := beforeFirst < Moment || asks > 0 && beforeFirst < min(Pause, rest/3)
+		isShort := beforeFirst < Moment || asks > 0 && beforeFirst < min(Pause, rest/2)
 		return isShort && rest >= max(longest.Gap, Pause) && (!r.Refetches || !o.Listed), inTurn
 	case rest >= Pause, rest >= Moment && (longest.AfterList || longest.Gap < Pause): // a command may well pause for longer than it rests
 		return rest >= longest.Gap>>(asks/2), inTurn

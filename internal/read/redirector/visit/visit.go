@@ -194,6 +194,12 @@ func (v Visit) until() time.Time {
 // Lasts reports whether a request would continue the visit.
 func (v Visit) Lasts(now time.Time) bool { return v.Glance().Lasts(now) }
 
+// MustOutlast reports whether an update could be mixed if the visit went back to an earlier state. A download's loss only fails its signature.
+func (v Visit) MustOutlast(earlier Visit) bool {
+	return v.Version != earlier.Version || slices.ContainsFunc(v.Reads, func(read Read) bool { return read.Role != File && earlier.find(read.Path) < 0 }) ||
+		!earlier.Lasts(v.Last)
+}
+
 // A Glance is the little of a visit that a request for a package needs.
 type Glance struct {
 	Version     uint64

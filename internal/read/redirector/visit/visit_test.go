@@ -144,7 +144,7 @@ func TestAPollerWithAPauseInEachCommandIsNotMixed(t *testing.T) {
 		polls       int // for which it may be stale
 	}{
 		{true, Pause, Moment / 5, 5},
-		{true, 5 * second, second, 15},
+		{true, Pause, 1200 * time.Millisecond, 20},
 		{true, Pause, 2 * second, 80},
 		{false, Pause, 20 * second, 15},
 		{false, Moment, 2 * second, 40},
