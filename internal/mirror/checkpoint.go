@@ -161,19 +161,36 @@ func (f *checkpointFetcher) fetch(ctx context.Context, offer checkpointOffer) er
 }
 
 // catchUp is run for a mirror that syncs once. It fails unless it gets any checkpoint that has been offered.
-func (f *checkpointFetcher) catchUp(ctx context.Context) error {
+func (f *checkpointFetcher) catchUp(ctx context.Context, timeout time.Duration) error {
 	select {
 	case offer := <-f.offers:
 		defer f.busy.Store(false)
-		if err := f.fetch(ctx, offer); err != nil {
+		return f.whileArriving(ctx, timeout, func() error {
+			err := f.fetch(ctx, offer)
+			if err == nil && f.lacks(offer.at) {
+				return fail.As(fail.ErrUnavailable, "no origin node gives checkpoint %d", offer.at.Seq)
+			}
+			return err
+		})
+	default:
+		return nil
+	}
+}
+
+// whileArriving repeats a step that fails, until no more of a checkpoint has arrived for timeout.
+func (f *checkpointFetcher) whileArriving(ctx context.Context, timeout time.Duration, step func() error) error {
+	var furthest uint16
+	moved := time.Now()
+	for retry := (backoff{longest: time.Second}); ; retry.pause(ctx) {
+		err := step()
+		if cut := f.board.CheckpointCut(); cut.Bucket > furthest {
+			furthest, moved = cut.Bucket, time.Now()
+			retry.reset()
+		}
+		if err == nil || errors.Is(err, fail.ErrCorrupt) || ctx.Err() != nil || time.Since(moved) >= timeout {
 			return err
 		}
-		if f.lacks(offer.at) {
-			return fail.As(fail.ErrUnavailable, "no origin node gives checkpoint %d", offer.at.Seq)
-		}
-	default:
 	}
-	return nil
 }
 
 func (m *Mirror) fetchCheckpoints(ctx context.Context) {

@@ -233,30 +233,87 @@ func TestOnceTakesALargeCheckpointAgainOnASlowLink(t *testing.T) {
 	})
 }
 
+// cutCheckpoints ends each reply after a quarter of the checkpoint's size.
+func (u *upstream) cutCheckpoints() (size int, sent *atomic.Int64) {
+	size = len(u.board.State().Checkpoint.Encode(0))
+	reader := serve.New(serve.Config{Store: u.store, Board: u.board, Node: u})
+	sent = new(atomic.Int64)
+	u.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
+		if !strings.HasPrefix(r.URL.Path, wire.PathCheckpoint) {
+			return false
+		}
+		whole := httptest.NewRecorder()
+		reader.ServeHTTP(whole, r)
+		w.Header().Set("Content-Length", fmt.Sprint(whole.Body.Len()))
+		n, _ := w.Write(whole.Body.Next(size / 4))
+		sent.Add(int64(n))
+		if whole.Body.Len() > 0 {
+			u.grant(1) // it moves on meanwhile
+		}
+		return true
+	}))
+	return size, sent
+}
+
 func TestACheckpointThatIsCutShortIsResumed(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		u.grant(3000)
-		size := len(u.board.State().Checkpoint.Encode(0))
-		reader := serve.New(serve.Config{Store: u.store, Board: u.board, Node: u})
-		var sent atomic.Int64
-		u.intercept.Store(new(func(w http.ResponseWriter, r *http.Request) bool {
-			if !strings.HasPrefix(r.URL.Path, wire.PathCheckpoint) {
-				return false
-			}
-			whole := httptest.NewRecorder()
-			reader.ServeHTTP(whole, r)
-			w.Header().Set("Content-Length", fmt.Sprint(whole.Body.Len()))
-			n, _ := w.Write(whole.Body.Next(size / 4))
-			sent.Add(int64(n))
-			if whole.Body.Len() > 0 {
-				u.grant(1) // it moves on meanwhile
-			}
-			return true
-		}))
+		size, sent := u.cutCheckpoints()
 		m := start(t, u.config())
 		time.Sleep(time.Minute)
 		if m.wantCheckpointOf(u); sent.Load() > int64(size+size/10) {
 			t.Errorf("a checkpoint of %d bytes took %d", size, sent.Load())
+		}
+	})
+}
+
+func TestOnceGoesOnWithACheckpointWhileItKeepsArriving(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		c.Source, c.Once, c.DownloadLimit = []URL{URL(u.URL)}, true, 10e3
+		syncOnce := func() error {
+			m := must(Open(c, logTo(t)))
+			_, err := m.SyncOnce(t.Context(), 5*time.Second)
+			return errors.Join(err, m.Close())
+		}
+		u.grant(3000)
+		for i := range byte(2) { // with no checkpoint, and with one that is of no use
+			u.publishWithID(files{"a": {i}})
+			u.cutCheckpoints()
+			check(t, syncOnce())
+			u.rotate()
+		}
+
+		c.Data = t.TempDir()
+		u.publishWithID(files{"a": {2}})
+		u.refuse(wire.PathCheckpoint + "0")
+		if began := time.Now(); syncOnce() == nil || time.Since(began) > time.Minute {
+			t.Errorf("with no progress it should fail soon, and took %v", time.Since(began))
+		}
+	})
+}
+
+func TestAFrozenSourceHoldsUpNoOtherSourcesCheckpoint(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		frozen := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, wire.PathCheckpoint) {
+				<-r.Context().Done()
+				return
+			}
+			proxyTo(u.URL).ServeHTTP(w, r)
+		}))
+		c := u.config()
+		c.Source = []URL{URL(u.URL)}
+		m := run(t, must(Open(c, logTo(t))))
+		m.await(u.publishWithID(files{"a": {1}}))
+		go func() { _ = m.board.FetchCheckpoint(t.Context(), wire.NewClient(frozen.URL, http.DefaultClient)) }()
+		time.Sleep(time.Second)
+
+		u.grant(3000) // too much for an announcement
+		began := time.Now()
+		m.await(u.publishWithID(files{"a": {2}}))
+		if m.wantCheckpointOf(u); time.Since(began) > 5*time.Second {
+			t.Errorf("the version took %v", time.Since(began))
 		}
 	})
 }

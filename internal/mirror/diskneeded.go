@@ -22,7 +22,7 @@ func DiskNeeded(root trust.Root) units.Bytes {
 // Compression and repeated content can save any share of a tree's size, so it goes by what the sources' stores take.
 // Those also hold the retained versions, as the mirror's will. One with stages or tags tells nothing.
 func (m *Mirror) LeastDiskNeeded(ctx context.Context, root trust.Root) units.Bytes {
-	if m.checkpoints.catchUp(ctx) != nil {
+	if m.checkpoints.catchUp(ctx, askTimeout) != nil {
 		return 0
 	}
 	all, err := m.board.State().Checkpoint.Contents()

@@ -85,9 +85,13 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 	pace := rate.NewLimiter(offerRate, offerBurst)
 	for {
 		began := time.Now()
-		recovered := sync.OnceFunc(func() { pool.Recovered(source) })
-		err := source.Offers(m.timing(ctx, source), func(offer wire.Offer) {
-			recovered()
+		streaming, end := context.WithCancelCause(ctx)
+		opened := sync.OnceFunc(func() {
+			pool.Recovered(source)
+			beside.Go(func() { m.giveWay(streaming, source, end) })
+		})
+		err := source.Offers(m.timing(streaming, source), func(offer wire.Offer) {
+			opened()
 			if newest.Swap(offer.Newest) != offer.Newest {
 				select {
 				case spoke <- struct{}{}:
@@ -96,8 +100,13 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 			}
 			_ = pace.Wait(ctx) // fails only once ctx has ended
 		})
+		end(nil)
 		if ctx.Err() != nil {
 			return
+		}
+		if errors.Is(context.Cause(streaming), errGaveWay) {
+			delay.For(ctx, giveWayFor)
+			continue
 		}
 		if time.Since(began) > retry.longest {
 			retry.reset()
@@ -111,6 +120,30 @@ func (m *Mirror) listen(ctx context.Context, source *wire.Client) {
 			}
 		}
 		delay.For(ctx, pause)
+	}
+}
+
+// giveWayFor is how long a stream of offers stays closed, to leave its connection to other requests.
+const giveWayFor = 20 * time.Second
+
+var errGaveWay = errors.New("its connection is needed")
+
+// giveWay ends an open stream of offers when the mirror's only source turns a request away. The stream and the
+// watch may be all the connections that it allows, and the watch, which can't move, brings the same news.
+func (m *Mirror) giveWay(streaming context.Context, source *wire.Client, end context.CancelCauseFunc) {
+	select {
+	case <-source.Capped(): // from before the stream
+	default:
+	}
+	for {
+		select {
+		case <-source.Capped():
+			if len(m.sources.ranked()) == 1 {
+				end(errGaveWay)
+			}
+		case <-streaming.Done():
+			return
+		}
 	}
 }
 

@@ -32,14 +32,18 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	if err := m.expirer.beginUnserved(); err != nil {
 		return Synced{}, err
 	}
-	head, err := m.Head(ctx, timeout)
+	var head trust.SignedRoot
+	err := m.checkpoints.whileArriving(ctx, timeout, func() (err error) { // a fixed source's head needs its checkpoint
+		head, err = m.Head(ctx, timeout)
+		return err
+	})
 	if err != nil {
 		return Synced{}, err
 	}
 	m.boundFloor(head.Version)
 	defer m.witnesses.tellLast(context.WithoutCancel(ctx))
 	m.takeOriginsList(ctx, askTimeout)
-	if err := m.checkpoints.catchUp(ctx); err != nil {
+	if err := m.checkpoints.catchUp(ctx, timeout); err != nil {
 		return Synced{}, err
 	}
 	if head.Version > m.version() {

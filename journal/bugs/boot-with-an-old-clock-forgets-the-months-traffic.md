@@ -12,4 +12,6 @@ State: fixed
 
 **Test.** `TestAWrongClockLosesNoneOfTheMonthsCount` in `internal/serve/quota`.
 
-What is sent while the clock is wrong counts towards the wrong month.
+**Traffic meanwhile.** That fix dropped what was sent while the clock was in an earlier month. It is now added when the clock jumps, by more than a day, back to the month that it left and past the moment. To add it at every return would be wrong: a clock that was ahead, and was put right, would carry a whole month into the next. `TestTrafficWhileTheClockIsInAnEarlierMonthCounts` and `TestAClockThatWasAheadCarriesNothingIntoTheNextMonth` show both.
+
+The ledger can still be fooled. If the clock was ahead, and the server is then stopped for over a day, from before the month's end until after the date that it had shown, the new month's count is too high. What is sent while the clock is in a later month counts towards that month.

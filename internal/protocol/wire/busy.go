@@ -24,6 +24,12 @@ func (c *Client) sendPatiently(ctx context.Context, req request) (*http.Response
 		if err != nil {
 			return resp, err
 		}
+		if turnedAway(resp) && resp.Header.Get(HeaderRationed) == "" {
+			select {
+			case c.capped <- struct{}{}:
+			default:
+			}
+		}
 		if req.once || try == maxRetries || !turnedAway(resp) {
 			return resp, nil
 		}
@@ -35,6 +41,9 @@ func (c *Client) sendPatiently(ctx context.Context, req request) (*http.Response
 		}
 	}
 }
+
+// Capped has a value once a limit in front of the server has turned a request away. It is for one receiver.
+func (c *Client) Capped() <-chan struct{} { return c.capped }
 
 // turnedAway reports whether a reply comes from a limit in front of the server. The
 // server's own 503 gives a reason, such as that it is starting, and another is better asked.

@@ -34,6 +34,7 @@ type Client struct {
 	moved  atomic.Pointer[string] // where base redirects to for good, if anywhere
 
 	getOnlyUntil atomic.Pointer[time.Time]
+	capped       chan struct{} // holds one
 }
 
 // NewClient returns a client for the server at baseURL, path prefix included.
@@ -42,7 +43,7 @@ func NewClient(baseURL string, hc *http.Client) *Client {
 	if hc == nil {
 		hc = sharedHTTPClient()
 	}
-	return &Client{base: strings.TrimRight(baseURL, "/"), http: hc, stall: stallTimeout}
+	return &Client{base: strings.TrimRight(baseURL, "/"), http: hc, stall: stallTimeout, capped: make(chan struct{}, 1)}
 }
 
 // String returns the server's base URL.

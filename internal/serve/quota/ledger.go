@@ -31,6 +31,9 @@ type ledger struct {
 	Pressed time.Time `json:"pressed,omitzero"`
 	// Others are the counts of the last months that the clock has left, in case it was wrong to.
 	Others []monthCount `json:"others,omitempty"`
+	// WentBack is the clock's last reading before it went to an earlier month, and Since counts the bytes from then on.
+	WentBack time.Time `json:"went_back,omitzero"`
+	Since    uint64    `json:"since,omitempty"`
 }
 
 type monthCount struct {
@@ -41,8 +44,11 @@ type monthCount struct {
 // turnTo takes up another month's count. A clock that has gone back keeps the present one, if that is more.
 func (l *ledger) turnTo(month, now time.Time) {
 	left, others := monthCount{l.Month, l.Used}, l.Others
+	stray := l.strayTraffic(now)
 	if month.After(l.Month) {
 		*l = ledger{At: now}
+	} else if l.WentBack.IsZero() {
+		l.WentBack, l.Since = l.At, 0
 	}
 	l.Month, l.Others = month, nil
 	for _, other := range others {
@@ -52,10 +58,22 @@ func (l *ledger) turnTo(month, now time.Time) {
 			l.Others = append(l.Others, other)
 		}
 	}
+	l.Used += stray
 	if left.Used > 0 {
 		l.Others = append(l.Others[max(0, len(l.Others)+1-mostOthers):], left)
 	}
 }
+
+// strayTraffic returns what was counted in an earlier month, if the clock has now jumped back to the month that
+// it left, and past the moment. One that gets there in its own time was right to go back.
+func (l *ledger) strayTraffic(now time.Time) uint64 {
+	if now.Sub(l.At) > day && !now.Before(l.WentBack) && monthOf(now).Equal(monthOf(l.WentBack)) {
+		return l.Since
+	}
+	return 0
+}
+
+func monthOf(t time.Time) time.Time { return time.Date(t.Year(), t.Month(), 1, 0, 0, 0, 0, time.UTC) }
 
 // A Standing is what follows from the month's traffic. The zero value is that of a server with no limit.
 type Standing struct {
@@ -72,11 +90,14 @@ type Standing struct {
 // day's worth may be sent early. The closer a server comes to that, the lower its weight, so it settles where its readers fit.
 func (l *ledger) add(sent, fetched uint64, limit units.Bytes, now time.Time) Standing {
 	now = now.UTC()
-	month := time.Date(now.Year(), now.Month(), 1, 0, 0, 0, 0, time.UTC)
+	month := monthOf(now)
 	if !month.Equal(l.Month) {
 		l.turnTo(month, now)
 	}
 	l.Used += sent + fetched
+	if !l.WentBack.IsZero() {
+		l.Since += sent + fetched
+	}
 
 	left := max((1-keptBack)*float64(limit)-float64(l.Used), 0)
 	timeLeft := month.AddDate(0, 1, 0).Sub(now)

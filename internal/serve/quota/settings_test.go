@@ -26,6 +26,35 @@ func TestAWrongClockLosesNoneOfTheMonthsCount(t *testing.T) {
 	}
 }
 
+func TestTrafficWhileTheClockIsInAnEarlierMonthCounts(t *testing.T) {
+	now := time.Date(2027, 3, 10, 0, 0, 0, 0, time.UTC)
+	for _, wrong := range []time.Time{now.AddDate(0, 0, -20), time.Unix(0, 0)} {
+		var l ledger
+		l.add(9e6, 0, 1e9, now.AddDate(0, -1, 0))
+		l.add(5e6, 0, 1e9, now)
+		l.add(1e6, 1e6, 1e9, wrong)
+		if used := l.add(0, 0, 1e9, now.Add(time.Hour)).Used; used != 7e6 {
+			t.Errorf("after an hour at %v the count is %d", wrong, used)
+		}
+	}
+}
+
+func TestAClockThatWasAheadCarriesNothingIntoTheNextMonth(t *testing.T) {
+	april := time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC)
+	for name, c := range map[string]struct{ wrong, stopped time.Time }{
+		"running": {wrong: april, stopped: april.Add(-time.Minute)},
+		"stopped": {wrong: april.AddDate(0, 0, 20), stopped: april.AddDate(0, 0, -5)},
+	} {
+		var l ledger
+		l.add(0, 0, 1e9, c.wrong)
+		l.add(5e6, 0, 1e9, april.AddDate(0, 0, -20))
+		l.add(5e6, 0, 1e9, c.stopped)
+		if used := l.add(0, 0, 1e9, april.Add(time.Minute)).Used; used != 0 {
+			t.Errorf("%s at the month's end, it begins the next with %d", name, used)
+		}
+	}
+}
+
 func TestTheCountBeginsWhenALimitIsSet(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		m, err := Open(t.TempDir(), 0)

@@ -103,8 +103,7 @@ type Board struct {
 	transfers   map[*transfer]struct{}
 	onTakedown  atomic.Pointer[takedownHooks]
 
-	// partial has the start of a checkpoint whose download was cut. Whoever fetches one takes it out meanwhile.
-	partial chan checkpoint.Partial
+	downloads downloads
 
 	slowPatches atomic.Pointer[SlowPatchSupplier]
 

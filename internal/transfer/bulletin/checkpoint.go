@@ -84,15 +84,13 @@ func (b *Board) SeekCheckpoint(ctx context.Context, first *wire.Client, others [
 }
 
 // FetchCheckpoint adopts a server's checkpoint, with any key lists that it needs.
-// One is fetched at a time, and each download goes on from where the last was cut.
+// Each server is asked for one at a time, and a download goes on from where any other was cut.
 func (b *Board) FetchCheckpoint(ctx context.Context, source *wire.Client) error {
-	var partial checkpoint.Partial
-	select {
-	case partial = <-b.partial:
-		defer func() { b.partial <- partial }()
-	case <-ctx.Done():
-		return ctx.Err()
+	partial, end, err := b.downloads.begin(ctx, source.String())
+	if err != nil {
+		return err
 	}
+	defer func() { end(partial) }()
 	for {
 		held := b.State()
 		base := held.Checkpoint
@@ -111,6 +109,9 @@ func (b *Board) FetchCheckpoint(ctx context.Context, source *wire.Client) error 
 		}
 	}
 }
+
+// CheckpointCut says how far an unfinished download of a checkpoint has got.
+func (b *Board) CheckpointCut() checkpoint.Cut { return b.downloads.cut() }
 
 // announceCheckpoint adds to an announcement what a watcher lacks of the checkpoint, if that is little.
 func announceCheckpoint(a *wire.Announcement, s *State, w wire.Watch) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 )
 
@@ -48,8 +47,7 @@ func Open(s Store, chain *trust.Chain) (*Board, error) {
 	if err := checkOwner(s, chain); err != nil {
 		return nil, err
 	}
-	b := &Board{store: s, changed: make(chan struct{}), partial: make(chan checkpoint.Partial, 1)}
-	b.partial <- checkpoint.Partial{}
+	b := &Board{store: s, changed: make(chan struct{})}
 	if err := b.saved.load(s, chain); err != nil {
 		return nil, err
 	}
