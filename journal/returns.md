@@ -36,7 +36,7 @@ but its credential is void, and it would have to name an address for the origin 
 Two of its first 16 seeds failed on the first build. That took landings from `Stages.Landed`, which a recovery forgets. The return now has the number itself, and 60 seeds pass.
 
 The lab's drills `missed-mirror`, `missed-twice` and `missed-nodes` do the same on real programs, under load. The first found [one more loss](bugs/up-to-advice-loses-a-missed-mirrors-versions.md) at once: a dead origin's kernel still
-sent the news of its last version when the cut was healed. The second needs `--overwrite`, as its landing advises, since the versions that a recovery takes from mirrors have no record.
+sent the news of its last version when the cut was healed. The second at first needed `--overwrite`, since the versions that a recovery takes from mirrors have no record. Such a gap no longer refuses a landing.
 
 **Cost.** Up to 8 bytes of checkpoint for each recovery. A mirror keeps its missed versions for as long as the admin leaves the stage open, and a mirror of 0.8.0 writes a needless tar if that is over ten minutes.
 An old node may write a needless tar if the recovered one starts late.

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -22,8 +21,7 @@ var returnedStage = regexp.MustCompile(`\breturned-[\w-]+`)
 // A gap is a folder whose last changes a recovery misses: an addition, a deletion and a revert.
 type gap struct {
 	*release
-	changed    string // the version that is to be reverted
-	recordLost bool   // a recovery has taken versions from mirrors, which keep no record of them
+	changed string // the version that is to be reverted
 }
 
 // openGap publishes what the recovery will have. It holds the ledger, so that the gap is all that is missed.
@@ -84,21 +82,6 @@ func (g *gap) expectReturn() error {
 	return g.expect("the missed versions to return", returnLimit, func() bool { return len(g.returned()) > 0 })
 }
 
-// land follows the advice to overwrite only if the versions since the backup have lost their record.
-func (g *gap) land(stage string) {
-	args := []string{"publish", "--from-stage", stage}
-	if g.recordLost {
-		_, err := g.cluster.Run(g.ctx, args...)
-		if err == nil {
-			return
-		}
-		if strings.Contains(err.Error(), "the stage has no other conflict") {
-			args = append(args, "--overwrite")
-		}
-	}
-	g.must(args...)
-}
-
 // close lands what has returned, which must leave the folder as the last missed version had it.
 func (g *gap) close() error {
 	if err := g.expectReturn(); err != nil {
@@ -106,7 +89,7 @@ func (g *gap) close() error {
 	}
 	for _, name := range g.returned() {
 		g.must("stage", "resume", name)
-		g.land(name)
+		g.must("publish", "--from-stage", name)
 	}
 	head := g.must("pin", "--origin")
 	g.want([]int{exitNotFound}, "cat", g.file("deleted"), "--version", head)
@@ -170,7 +153,6 @@ func (d *drill) returnTwice() error {
 	if err := d.recoverOnEmptyDisk(d.mirrors, "--backup", d.backupFolder()); err != nil {
 		return err
 	}
-	g.recordLost = true
 	return g.close()
 }
 
