@@ -196,7 +196,7 @@ All 563 cases ran on `b91bc044`, which has the same product code: 558 were right
 | left-behind-nodes-still-acknowledge | Not set up: a node that it had frozen answered `recover` with a quorum, so something had woken it. That didn't recur in 60 tries of those steps, and the case was right when run again. |
 
 An earlier pass, on `900bd504` with four cores at a load of over 100, was stopped at 549 right. In it registrar-stalls-publishing waited 5.4 s, against 5; on calmer cores that was 0.6 and 1.0 s, and 0.5 on `634be6e4`.
-backup-fails-for-good-after-many-rotations ran out of time. In restore-orphans-volunteers-keys `recover` failed once, with its message lost, and not in 121 more runs. That was not traced.
+backup-fails-for-good-after-many-rotations ran out of time. In restore-orphans-volunteers-keys `recover` failed once, with its message lost, and not in 121 more runs. That was not traced. In 0.9.0 it was suspected that `mirror --once` exits before it saves the mirror list. It does save it, and 25 runs of those steps on busy cores all had the address. Left to try: its one attempt to fetch the list has 3 s, and fails silently.
 
 ## 0.6.0
 
