@@ -5,6 +5,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 
 | Area | Page | Question |
 |---|---|---|
+| Testing | [testers-0.9](testers-0.9.md) | What did new testers find in 0.8.0, and in the fixes? |
 | Formats | [manifest-shape](manifest-shape.md) | A tree for each directory, or one keyed by path? |
 | | [chunk-size](chunk-size.md) | How finely should an index be cut, and an archive? |
 | | [keys-and-notes](keys-and-notes.md) | How are signed notes encoded, and keys bounded? |

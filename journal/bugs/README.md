@@ -106,7 +106,7 @@ A number with several causes has a page for each.
 | [88. A server can't start after one bad sector, or sync after losing its index folder](088-bad-sector-or-lost-index.md) | fixed |
 | [89. An excluded path stops a checkout or a sync](089-stuck-on-excluded-path.md) | fixed |
 | [90. Installs get 404 or 410 though live servers have the packages](090-installs-fail.md) | fixed |
-| [91. A read fails though a live server has the file](091-read-fails-with-live-server.md) | partly fixed |
+| [91. A read fails though a live server has the file](091-read-fails-with-live-server.md) | partly fixed (a mirror that skipped the version can't give a file whose folder changed) |
 | [92. One mirror or host holds up or bloats the others](092-one-server-holds-up-others.md) | fixed |
 | [93. A piped publish fails when the leader dies](093-pipe-fails-with-leader.md) | fixed |
 | [94. A page of the record passes 16 MiB](094-record-page-too-large.md) | fixed (`rotate` has its own entry) |
@@ -127,7 +127,7 @@ A number with several causes has a page for each.
 | [106. A leader with a slow disk keeps the lead](106-slow-leader-keeps-lead.md) | fixed |
 | [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed, if this was its cause: the first sighting's messages were not kept |
 | [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
-| [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | partly fixed |
+| [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | fixed, but for copy-on-write file systems |
 | [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed |
 | [111. Publishes were unfinished on 1 Mbit/s when a run ended](111-unfinished-on-slow-links.md) | only slow |
 | [112. `slow outlast` and `slow first-copy` miss their limits on some seeds](112-slow-scenarios-miss-their-targets.md) | only slow |
@@ -379,7 +379,7 @@ Some were in 0.4.0, and some came from a fix.
 | [Slow read errors stall a one-node origin for long after they end](new-slow-read-errors-stall-tenfold.md) | fixed |
 | [One slow relay holds back every mirror, beside an idle origin](new-slow-relay-holds-back-fleet.md) | partly fixed |
 | [A small archive stalls the search for keys](new-small-archive-stalls-key-search.md) | fixed |
-| [Sound tars are refused](new-sound-tars-refused.md) | partly fixed |
+| [Sound tars are refused](new-sound-tars-refused.md) | fixed, but for xz's filters for Itanium and RISC-V |
 | [What a checkout had spared is taken for lost after a recovery](new-spared-path-taken-for-lost.md) | fixed |
 | [An object whose parts didn't fit is fetched several times at once](new-spoiled-objects-asked-for-twice.md) | fixed |
 | [A reader refuses a restored file on an order that has been lifted](new-stale-order-refuses-restored-file.md) | fixed |
@@ -438,7 +438,7 @@ Those that had no page above.
 | [dnf 5 misses a new version, and prints expired URLs](v5-16-dnf5-recipe.md) | fixed |
 | [17. Some HTTP clients stop at the first Zstandard frame](v5-17-zstd-frames-cut-a-download.md) | fixed |
 | [A key that is given in place of a file's name is printed](v5-20-key-in-variable-is-printed.md) | fixed, but for short parts of a key |
-| [A folder that is closed to others is published without a word](v5-21-closed-folder-goes-public.md) | partly fixed (a closed file, and a source that is closed throughout, still pass) |
+| [A folder that is closed to others is published without a word](v5-21-closed-folder-goes-public.md) | partly fixed (a source that is closed throughout still passes; [closed files](file-closed-to-others-is-published.md) are refused since 0.9.0) |
 | [systemd never restarts a server that has crashed](v5-26-crash-exits-as-a-config-mistake.md) | fixed |
 | [27. A far follower replays an entry a second](v5-27-far-follower-stalls-failover.md) | fixed |
 | [28. A busy mirror looks dead](v5-28-busy-mirror-looks-dead.md) | fixed |
@@ -446,7 +446,7 @@ Those that had no page above.
 | [A mirror behind a cache that takes only GET is listed, and can't be read](v5-31-get-only-cache.md) | fixed |
 | [Recipes that assumed one kind of machine](v5-32-recipes-proxy-and-outage.md) | fixed |
 | [33. A container's restart counts as a reboot](v5-33-container-restart.md) | fixed in the manual |
-| [34. pip can't read a published Python index](v5-34-pip-cant-read-index.md) | partly fixed (pip before 22.2 still gets the listing) |
+| [34. pip can't read a published Python index](v5-34-pip-cant-read-index.md) | fixed |
 | [A state folder needs chmod](v5-34-state-folder-needs-chmod.md) | fixed |
 
 ## Found while 0.6.0 was made
@@ -459,7 +459,7 @@ Those that had no page above.
 | [The guards on a landing's own changes don't see the stage](landing-rules-miss-the-stage.md) | fixed |
 | [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | fixed (with 70% of 45 relays trickling, a change still takes about 15 s) |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed, and in no release |
-| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | partly fixed |
+| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | partly fixed (the limit is [still missed narrowly](#the-catch-up-with-a-list) after most nodes have restarted) |
 | [A mount refuses a file that has just been restored](mount-refuses-a-file-that-has-been-restored.md) | fixed |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
 | [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed, and in no release |
@@ -547,7 +547,7 @@ Those that had no page above.
 |---|---|
 | [A burst of versions runs stamps ahead of the clock](limit-burst-runs-stamps-ahead.md) | fixed (for changes to different paths) |
 | [A new client, or a mount with `--mirror`, can see an older version than its user has](limit-each-client-has-its-own-floor.md) | fixed, but for a new client that can't reach the origin or is told not to |
-| [An excluded path stays published](limit-excluded-path-stays.md) | partly fixed (a tar names no published path that it lacks) |
+| [An excluded path stays published](limit-excluded-path-stays.md) | fixed, but for distant folders of a large prefix; see [the later fix](excluded-path-stays-public-in-silence.md) |
 | [After a fork, one number has two contents until it expires](limit-forked-number-has-two-contents.md) | fixed |
 | [A mirror on 0.3.0 goes on giving a taken-down file](limit-old-mirror-serves.md) | open |
 | [`recover` without `--up-to` adopts a thief's versions](limit-recover-adopts-stolen-versions.md) | partly fixed (on an empty folder, a backup or a minority's log, nothing shows a theft, so the admin must say `--stolen`) |
@@ -668,7 +668,7 @@ Those that had no page above.
 | [Interrupted fork recovery can't be repeated](interrupted-fork-recovery-cant-be-repeated.md) | fixed |
 | [An interrupted publish lands twice after a recovery](interrupted-publish-lands-twice-after-recover.md) | fixed |
 | [`recover` ends a key early when stamps have run ahead](key-expires-early-in-a-recovery.md) | fixed |
-| [A key in a larger archive was published](key-in-a-larger-archive-is-published.md) | partly fixed |
+| [A key in a larger archive was published](key-in-a-larger-archive-is-published.md) | partly fixed (not far into a package) |
 | [Killed adoption keeps the copys mode](killed-adoption-keeps-the-copys-mode.md) | fixed |
 | [Killed export loses large download](killed-export-loses-large-download.md) | fixed |
 | [A killed job is told a version that a recovery lost](killed-job-is-told-a-lost-version.md) | fixed |
@@ -693,7 +693,7 @@ Those that had no page above.
 | [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | fixed |
 | [Long symlink stops exports on xfs](long-symlink-stops-exports-on-xfs.md) | fixed |
 | [A store that had lost a chunk list said that it had complied](lost-chunk-list-counts-as-complied.md) | fixed |
-| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | partly fixed (the retired key can still revoke keys and withhold files) |
+| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | partly fixed (the retired key can still use up tags' and write-once names for a week) |
 | [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | partly fixed (not for the head or a stage) |
 | [Without `--depends`, an index landed without its package](manuals-index-lands-without-its-package.md) | fixed |
 | [Many chunk lists blocked all takedowns](many-chunk-lists-block-takedowns.md) | fixed |
@@ -738,7 +738,7 @@ Those that had no page above.
 | [Pacman image build gets an old version](pacman-image-build-gets-an-old-version.md) | fixed |
 | [Pacman package empties the pin](pacman-package-empties-the-pin.md) | fixed |
 | [Pacman remove takes a key it didnt add](pacman-remove-takes-a-key-it-didnt-add.md) | fixed |
-| [`pacman --sysroot` refreshes without moving the pin](pacman-sysroot-sees-no-new-version.md) | fixed; with no systemd, programs that go round the wrapper still need a `pacman -Sy` |
+| [`pacman --sysroot` refreshes without moving the pin](pacman-sysroot-sees-no-new-version.md) | fixed |
 | [A panic in one call kills the node, and leaves no trace of its cause](panic-in-a-call-kills-the-node.md) | fixed |
 | [Revocations that run together lose their notes](parallel-revokes-lose-their-notes.md) | fixed |
 | [Partly failed backup loses saved stage](partly-failed-backup-loses-saved-stage.md) | fixed |
@@ -906,7 +906,7 @@ Those that had no page above.
 | [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | open |
 | [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed |
 | [`recover` couldn't say that a stage under embargo had lost revisions](recover-cant-count-embargoed-revisions.md) | fixed |
-| [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | open |
+| [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | fixed (unless the admin gives `--keep-online-key`) |
 | [A replaced mirror stops the next leader](replaced-mirror-stops-the-next-leader.md) | fixed |
 | [A rerun that queues behind its revert undoes it](rerun-beside-its-revert-undoes-it.md) | fixed |
 | [A restart forgets the disk check](restart-forgets-the-disk-check.md) | fixed |
@@ -952,7 +952,7 @@ Those that had no page above.
 | [Nodes that are cut off acknowledge rotations and takedowns](cut-off-nodes-take-rotations-and-takedowns.md) | fixed |
 | [dnf 5's user is told to run `slipway pin`](dnf5-is-told-to-run-slipway-pin.md) | fixed |
 | [A drop of a revoked key turns a take-out into a deletion](drop-revoked-turns-a-take-out-into-a-deletion.md) | fixed |
-| [A read of an erased file outlasts its timeout beside a paused mirror](erased-file-waits-for-a-paused-mirror.md) | open |
+| [A read of an erased file outlasts its timeout beside a paused mirror](erased-file-waits-for-a-paused-mirror.md) | fixed |
 | [An export dates a replaced symlink alike](export-dates-a-replaced-symlink-alike.md) | fixed |
 | [An export dates a restored file back after a recovery](export-dates-a-restored-file-back-after-recover.md) | fixed |
 | [An export dates two indexes alike after a recovery](export-dates-two-indexes-alike-after-recover.md) | fixed |
@@ -1003,9 +1003,9 @@ Those that had no page above.
 | [A download that resumes at a CDN mixes a file](resume-at-a-cdn-mixes-a-file.md) | fixed |
 | [The test of a rebooted node sometimes rotted every copy](rot-test-rots-every-copy.md) | fixed |
 | [A saved tar was refused if a folder had replaced a symlink](saved-tar-is-refused.md) | fixed |
-| [A saved tar was refused if an empty folder had replaced a symlink](saved-tar-with-an-empty-folder-is-refused.md) | partly fixed (not if the symlink led to a folder) |
+| [A saved tar was refused if an empty folder had replaced a symlink](saved-tar-with-an-empty-folder-is-refused.md) | fixed |
 | [A second adoption leaves the served path behind](second-adoption-leaves-the-served-path-behind.md) | fixed, and in no release |
-| [A second staged incremental tar is refused](second-staged-incremental-tar-is-refused.md) | open |
+| [A second staged incremental tar is refused](second-staged-incremental-tar-is-refused.md) | fixed |
 | [A release's second try had no guard against other stages](second-try-at-a-release-has-no-embargo.md) | fixed |
 | [A slow node fills the other nodes' disks](slow-node-fills-the-others-disks.md) | fixed |
 | [A small publish on a damaged head blocks the log](small-publish-on-a-damaged-head-blocks-the-log.md) | fixed |
@@ -1021,7 +1021,7 @@ Those that had no page above.
 | [A used id swallows a later deletion](used-id-swallows-a-later-deletion.md) | fixed |
 | [One bad bit in a backup's index lost sound files](verified-backup-loses-files.md) | fixed |
 | [A working copy's guard on indexes follows no symlink](working-copys-index-guard-follows-no-symlink.md) | fixed |
-| [A job conflicts after a rerun that could read no version](job-after-an-unread-rerun-conflicts.md) | open |
+| [A job conflicts after a rerun that could read no version](job-after-an-unread-rerun-conflicts.md) | fixed |
 | [The retained list of an undone addition stops a landing](retained-primary-of-an-undone-addition-is-refused.md) | fixed |
 | [A retained list that is current again goes unchecked](retained-primary-restaged-is-not-checked.md) | fixed |
 | [apt keeps a pulled Release behind an old symlink](apt-keeps-a-pulled-release-behind-an-old-symlink.md) | fixed |
@@ -1033,4 +1033,257 @@ Those that had no page above.
 | [A carried preview kept the stage's stamp on a published file](carried-preview-keeps-the-stages-stamp.md) | fixed |
 | [Frequent versions keep a stage from spreading](frequent-versions-starve-a-stage.md) | fixed |
 | [A push that meets trouble costs the origin more copies](push-in-trouble-costs-copies.md) | fixed |
-| [A first copy straight after a huge import times out](first-copy-of-a-huge-import-times-out.md) | open |
+| [A first copy straight after a huge import times out](first-copy-of-a-huge-import-times-out.md) | fixed by reading; not run again at 20 million files |
+
+## Known in 0.8.0, or found since
+
+| Bug | State |
+|---|---|
+| [An abandoned download lets one read push out a cache's popular files](abandoned-download-lets-one-read-push-out-a-caches-hot-files.md) | fixed |
+| [An add-only key replaces a file through a stage](add-only-key-replaces-a-file-through-a-stage.md) | fixed |
+| [`--allow-mass-delete` publishes a restored file](allow-mass-delete-publishes-a-restored-file.md) | fixed |
+| [An apt proxy gets translations of another version](apt-proxy-gets-translations-of-another-version.md) | fixed |
+| [apt that retries keeps missing a new repository](apt-that-retries-keeps-missing-a-new-repository.md) | fixed |
+| [apt's update fails with kept lists and a mirror that is behind](apt-update-fails-with-kept-lists-and-a-behind-mirror.md) | fixed |
+| [One `/at/` URL gave two versions](at-a-time-gives-two-versions.md) | fixed, but for a moment after a late commit |
+| [A malformed .slipwaypartial is blamed on .slipwayignore](bad-slipwaypartial-is-blamed-on-slipwayignore.md) | fixed |
+| [A mirror behind a balancer is told that its version was taken](balanced-mirror-is-told-its-version-was-taken.md) | fixed |
+| [A boot with an old clock forgets the month's traffic](boot-with-an-old-clock-forgets-the-months-traffic.md) | fixed |
+| [A builder's next job lands a reverted package](builders-next-job-lands-a-reverted-package.md) | fixed |
+| [Builders starve once a stage is prepared](builders-starve-once-a-stage-is-prepared.md) | fixed |
+| [A cache fetches an old origin's checkpoint for ever](cache-fetches-an-old-origins-checkpoint-for-ever.md) | fixed |
+| [A cache has no config file](cache-has-no-config-file.md) | fixed |
+| [A cache that uses up the inodes stays on its version](cache-that-uses-up-the-inodes-stays-on-its-version.md) | fixed |
+| [A CDN that hides a range splices a download](cdn-that-hides-a-range-splices-a-download.md) | open; a limit of any server behind such a cache |
+| [check-indexes ignores .slipwaypartial](check-indexes-ignores-slipwaypartial.md) | fixed |
+| [check-indexes passes a stale repodata.json.zst](check-indexes-passes-a-stale-conda-zst.md) | fixed |
+| [A clock that is set back lets a landing undo a revert](clock-set-back-lets-a-landing-undo-a-revert.md) | fixed |
+| [A closed installer image beneath `dists` is published](closed-installer-image-beneath-dists-is-published.md) | fixed |
+| [A command that looks like a poll is mixed](command-that-looks-like-a-poll-is-mixed.md) | partly fixed; no rule can fix the rest |
+| [The Compose recipe refuses CRLF files](compose-recipe-refuses-crlf-files.md) | fixed |
+| [A copied mirror withholds `/latest` after each reboot](copied-mirror-withholds-latest-after-each-reboot.md) | fixed |
+| [A copy that is run again is refused for its source](copy-run-again-is-refused-for-its-source.md) | fixed |
+| [A cron mirror with a source stops for good after `rotate`](cron-mirror-with-a-source-stops-for-good-after-rotate.md) | fixed |
+| [A redirector that is cut off gives icons of another version](cut-off-redirector-gives-icons-of-another-version.md) | fixed |
+| [A cut pacman database lands behind its symlink](cut-pacman-database-lands-behind-its-symlink.md) | fixed |
+| [A damaged audit log fails every later backup](damaged-audit-log-fails-every-later-backup.md) | fixed |
+| [A damaged audit log lets a landing undo a revert](damaged-audit-log-lets-a-landing-undo-a-revert.md) | fixed |
+| [A dead spare source blanks `/latest` after a reboot](dead-spare-source-blanks-latest-after-a-reboot.md) | fixed |
+| [A Debian-sized origin passes its memory](debian-sized-origin-passes-its-memory.md) | fixed |
+| [Deep names in an index kill the origin](deep-names-in-an-index-kill-the-origin.md) | fixed |
+| [A delayed grant revives a forgotten key](delayed-grant-revives-a-forgotten-key.md) | fixed |
+| [A delayed `stage open` undoes a close](delayed-stage-open-undoes-a-close.md) | fixed |
+| [Deleted packages lock registrars out](deleted-packages-lock-registrars-out.md) | fixed |
+| [A redirector's request outlives its client](direct-request-outlives-its-client.md) | fixed |
+| [dnf under mock gets two versions](dnf-under-mock-gets-two-versions.md) | fixed |
+| [dnf 4 installs from the origin while the mirrors are behind](dnf4-installs-from-the-origin-while-mirrors-are-behind.md) | fixed |
+| [dnf 5 is mixed while it asks about a key](dnf5-is-mixed-while-it-asks-about-a-key.md) | fixed |
+| [A download, another, and then its sums disagree](download-then-another-then-its-sums-disagree.md) | fixed |
+| [Dropping a revoked key ends an embargo](dropping-a-revoked-key-ends-an-embargo.md) | fixed |
+| [Dropping an architecture is refused](dropping-an-architecture-is-refused.md) | fixed |
+| [A dry run compares every tag with the head](dry-run-compares-every-tag-with-the-head.md) | fixed |
+| [A dry run with a new .slipwaypartial exits 6](dry-run-with-a-new-slipwaypartial-exits-6.md) | fixed |
+| [Each publish reads every repository](each-publish-reads-every-repository.md) | fixed |
+| [An embargo and an open stage both take a file](embargo-and-open-stage-both-take-a-file.md) | fixed |
+| [An embargoed file lands during a rolling upgrade from 0.7.0](embargoed-file-lands-during-a-rolling-upgrade.md) | fixed |
+| [An index with no bytes replaces a working one](emptied-index-is-published.md) | fixed |
+| [An emptied pacman repository keeps its old signature](emptied-pacman-repository-keeps-its-old-signature.md) | fixed |
+| [A visit that has ended still gives an old archive](ended-visit-still-gives-an-old-archive.md) | fixed |
+| [An export dates an index back at its next change after a recovery](export-dates-an-index-back-after-its-next-change.md) | fixed |
+| [A failed reload is missing from `/status`](failed-reload-is-missing-from-status.md) | fixed |
+| [A failed `revoke` takes effect at a later recovery](failed-revoke-takes-effect-at-a-later-recovery.md) | fixed |
+| [The first returned stage is too old to land](first-returned-stage-is-too-old-to-land.md) | fixed |
+| [A fix to a staged file makes the stage start over](fix-to-a-staged-file-makes-the-stage-start-over.md) | fixed |
+| [A flat repository beneath dists is refused](flat-repository-beneath-dists-is-refused.md) | fixed |
+| [The follow script deletes `.slipwaypartial`](follow-script-deletes-slipwaypartial.md) | fixed |
+| [A former symlink counts as write-once, and splices a download](former-symlink-counts-as-write-once-and-splices.md) | fixed |
+| [A frozen mirror makes `pin` miss a new folder](frozen-mirror-makes-pin-miss-a-new-folder.md) | fixed |
+| [With two mirrors frozen, dnf's downloads went to the origin](frozen-mirrors-send-dnf-to-the-origin.md) | fixed |
+| [A frozen redirector stalls its clients](frozen-redirector-stalls-its-clients.md) | fixed under the package's unit |
+| [A full copy-on-write disk forgets the month's traffic](full-copy-on-write-disk-forgets-the-months-traffic.md) | fixed for a restart; a reboot on such a disk still forgets |
+| [A full disk ends HTTPS](full-disk-ends-https.md) | fixed |
+| [A full export can't be freed by an exclusion](full-export-cant-be-freed-by-an-exclusion.md) | fixed |
+| [A full export with its state on that disk stays for good](full-export-with-its-state-on-that-disk-stays-for-good.md) | fixed |
+| [A full list of takedowns refuses all more](full-list-of-takedowns-refuses-all-more.md) | partly fixed (the limit is now about 20,000 orders) |
+| [A full mount fails every read after a rotation](full-mount-fails-every-read-after-a-rotation.md) | fixed |
+| [A peer with a full disk gave no index, and passed its health check](full-peer-gives-503-and-passes-healthz.md) | fixed |
+| [A full mirror that rests repairs nothing](full-resting-mirror-repairs-nothing.md) | fixed |
+| [The git recipe is refused when a folder empties](git-recipe-is-refused-when-a-folder-empties.md) | fixed |
+| [apt that came by HTTP is sent to an HTTPS mirror](http-apt-is-sent-to-an-https-mirror.md) | fixed |
+| [`immutable add` reads no audit log past a recovery](immutable-add-reads-no-audit-log-past-a-recovery.md) | fixed |
+| [A taken-down file counts as rewritten](immutable-calls-a-taken-down-file-rewritten.md) | fixed |
+| [An index behind three symlinks is unchecked](index-behind-three-symlinks-is-unchecked.md) | fixed |
+| [An interrupted takedown makes a later one erase the wrong file](interrupted-takedown-makes-a-later-one-erase-the-wrong-file.md) | fixed |
+| [A machine with only IPv6 was sent to a mirror with only IPv4](ipv6-only-reader-is-sent-to-an-ipv4-mirror.md) | fixed |
+| [A job that is run again reverts somebody else's version](job-run-again-reverts-somebody-elses-version.md) | fixed |
+| [A job that is run again with a new key is dropped](job-run-again-with-a-new-key-is-dropped.md) | fixed |
+| [A job that was staged at a recovery is run again, and undoes a revert](job-that-was-staged-at-a-recovery-is-run-again-and-undoes-a-revert.md) | fixed |
+| [A job with other prefixes forgets its id](job-with-other-prefixes-forgets-its-id.md) | fixed |
+| [A job's rerun after the upgrade undoes a revert](jobs-rerun-after-the-upgrade-undoes-a-revert.md) | fixed |
+| [A job's `revert --of-id` undoes another job's version](jobs-revert-of-id-undoes-another-jobs-version.md) | fixed |
+| [`keep_free` blocks repairs](keep-free-blocks-repairs.md) | fixed |
+| [`keep_free` without a unit keeps nothing](keep-free-without-a-unit-keeps-nothing.md) | fixed |
+| [`--keep-times` searches every version for each folder](keep-times-searches-every-version-for-each-folder.md) | fixed |
+| [Kept snapshots make each fix read indexes](kept-snapshots-make-each-fix-read-indexes.md) | fixed |
+| [A key from a pipe is read twice](key-from-a-pipe-is-read-twice.md) | fixed |
+| [A mirror with no key keeps a missed takedown to itself](keyless-mirror-keeps-a-missed-takedown-to-itself.md) | fixed |
+| [A killed redirector mixes a lone micromamba](killed-redirector-mixes-a-lone-micromamba.md) | fixed |
+| [Landing a stage in parts undoes a revert](landing-in-parts-undoes-a-revert.md) | fixed |
+| [A landing overtakes a `stage remove`](landing-overtakes-a-stage-remove.md) | fixed |
+| [A large landing with a tree ignores `--overwrite`](large-landing-with-a-tree-ignores-overwrite.md) | fixed |
+| [A later revision that excludes a folder cancels its check](later-revision-that-excludes-a-folder-cancels-its-check.md) | fixed |
+| [`/latest` sticks after a recovery, with `origin_urls`](latest-sticks-after-a-recovery-with-origin-urls.md) | fixed |
+| [`/latest` sticks when a peer leaves, beside an origin that takes only GET](latest-sticks-when-a-peer-leaves-beside-a-get-only-origin.md) | fixed |
+| [A limit that a reload sets charges all past traffic](limit-set-by-a-reload-charges-all-past-traffic.md) | fixed |
+| [A list lands ahead of its whole pool](list-lands-ahead-of-its-whole-pool.md) | open |
+| [A list with a wrong prefix replaces a working one](list-with-a-wrong-prefix-replaces-a-working-one.md) | fixed |
+| [A lone dnf is mixed beside a missing repository](lone-dnf-is-mixed-beside-a-missing-repository.md) | fixed |
+| [A lone dnf 5 stays on the old version](lone-dnf5-stays-on-the-old-version.md) | fixed |
+| [A lone pacman with parallel downloads is mixed](lone-parallel-pacman-is-mixed.md) | fixed |
+| [A lone zypper is taken for a crowd](lone-zypper-is-taken-for-a-crowd.md) | fixed |
+| [Machines at one address are mixed](machines-at-one-address-are-mixed.md) | fixed for apt and pacman; a limit for dnf 4 and zypper |
+| [Many copies at once pass the origin's memory](many-copies-at-once-pass-the-origins-memory.md) | fixed |
+| [Many jobs' keys stop every `revoke`](many-jobs-keys-stop-every-revoke.md) | fixed |
+| [Many rotations let left-behind nodes acknowledge](many-rotations-let-left-behind-nodes-acknowledge.md) | fixed |
+| [Many takedowns at once pass the origin's memory](many-takedowns-at-once-pass-the-origins-memory.md) | fixed |
+| [`member remove` after a recovery shut a missed mirror out](member-remove-after-a-recovery-shuts-a-missed-mirror-out.md) | fixed |
+| [micromamba mixes a sharded channel](micromamba-mixes-a-sharded-channel.md) | fixed |
+| [A mirror's dry run refuses a disk limit that would do](mirror-dry-run-refuses-a-limit-that-would-do.md) | fixed |
+| [A missed mirror never offers a version that the recovery kept in part](missed-mirror-never-offers-a-half-spread-version.md) | fixed |
+| [A missed mirror never offers a number that the recovered log had](missed-mirror-never-offers-a-number-that-the-log-had.md) | fixed |
+| [A missed mirror never offers versions from before a rotation](missed-mirror-never-offers-versions-before-a-rotation.md) | fixed |
+| [A mount fetches every listing again beside a mirror that is behind](mount-fetches-every-listing-again-beside-a-mirror-that-is-behind.md) | fixed |
+| [A mount gives no `latest` once its state's disk is full](mount-gives-no-latest-once-its-state-disk-is-full.md) | fixed |
+| [A mount's readers wait a timeout each, in turn](mounts-readers-wait-a-timeout-each-in-turn.md) | fixed |
+| [A name that was deleted before its pattern splices a download](name-deleted-before-the-pattern-is-reused-and-splices.md) | fixed |
+| [A narrow key's symlink bans names outside its prefix](narrow-keys-symlink-bans-names-outside-its-prefix.md) | fixed |
+| [A new conda gets the last command's version](new-conda-gets-the-last-commands-version.md) | fixed |
+| [A new folder isn't found while the mirrors are behind](new-folder-is-not-found-while-mirrors-are-behind.md) | fixed |
+| [Before the first publish, a redirector said that no source was answering](new-redirector-says-no-source-answers.md) | fixed |
+| [An odd conda index stops all large indexes](odd-conda-index-stops-all-large-indexes.md) | fixed |
+| [Revisions that old nodes acknowledged never come back](old-nodes-revisions-never-come-back.md) | partly fixed (not before an old node is heard) |
+| [An old origin refuses every new suite](old-origin-refuses-every-new-suite.md) | fixed |
+| [An old origin's checkpoint passes a cache's size](old-origins-checkpoint-passes-a-caches-size.md) | fixed |
+| [One --allow-missing excuses every later index](one-allow-missing-excuses-later-indexes.md) | fixed |
+| [One command under sudo empties the admin's notes](one-command-under-sudo-empties-the-admins-notes.md) | fixed |
+| [One key's index holds another key's file](one-keys-index-holds-anothers-file.md) | open |
+| [A one-node origin's old disk gives nothing back](one-node-origins-old-disk-gives-nothing-back.md) | fixed |
+| [One rotten staged file kept all an old node's stages back](one-rotten-staged-file-keeps-all-an-old-nodes-stages-back.md) | fixed |
+| [The origin dies ahead of the mirrors, and no index is given](origin-dies-ahead-of-the-mirrors-and-no-index-is-given.md) | fixed |
+| [An overwrite in a stage brings back a deleted file](overwrite-in-a-stage-brings-back-a-deleted-file.md) | fixed |
+| [A package that contradicts its SHA-512 lands](package-that-contradicts-its-sha512-lands.md) | fixed |
+| [The packaged nginx gives a taken-down package](packaged-nginx-gives-a-taken-down-package.md) | fixed |
+| [The packaged nginx mixes a slow update](packaged-nginx-mixes-a-slow-update.md) | fixed |
+| [pacman gets a stale mirror's signature](pacman-gets-a-stale-mirrors-signature.md) | fixed |
+| [A path with variables pins a version that lacks it](pacman-path-with-variables-pins-a-version-without-it.md) | fixed |
+| [pacman's service forgets a database that it gave](pacman-service-forgets-a-database-that-it-gave.md) | fixed |
+| [pacman's service mixes once a source was left out](pacman-service-mixes-once-a-source-was-left-out.md) | fixed |
+| [pacman's service mixes a refresh round a slow repository](pacman-service-mixes-round-a-slow-repository.md) | fixed |
+| [pacman's service refuses to refresh after the wrapper](pacman-service-refuses-to-refresh-after-the-wrapper.md) | fixed |
+| [pacman's update is mixed when a redirector dies](pacman-update-is-mixed-when-a-redirector-dies.md) | fixed |
+| [pacman's third try mixes in a lost version](pacmans-third-try-mixes-in-a-lost-version.md) | fixed |
+| [A padded pacman database is refused](padded-pacman-database-is-refused.md) | fixed |
+| [A passing read error loses a missed version](passing-read-error-loses-a-missed-version.md) | fixed |
+| [A chain of patches fills a mirror's disk](patch-chain-fills-a-mirrors-disk.md) | fixed |
+| [A chain of patches with a gap is fetched in vain](patch-chain-with-a-gap-is-fetched-in-vain.md) | fixed |
+| [A pattern freezes a later conda channel](pattern-freezes-a-later-conda-channel.md) | fixed |
+| [A peer that couldn't reach the version gave no index, and passed its health check](peer-without-the-origin-gives-503-and-passes-healthz.md) | fixed |
+| [A poller of fewer repositories stays stale](poller-of-fewer-repositories-stays-stale.md) | fixed |
+| [A poller stays stale while redirectors are of two releases](poller-stays-stale-while-redirectors-are-of-two-releases.md) | open; it ends with the upgrade |
+| [A poller that is out of step is mixed at every version](poller-that-is-out-of-step-is-mixed-at-every-version.md) | fixed; its mirror image is a limit |
+| [A poller that is out of step stays stale](poller-that-is-out-of-step-stays-stale.md) | fixed |
+| [A power cut at a lone redirector mixes an update](power-cut-at-a-lone-redirector-mixes-an-update.md) | fixed |
+| [A prepared landing passes an index that a fix broke](prepared-landing-passes-an-index-that-a-fix-broke.md) | fixed |
+| [A publish with a long check never lands](publish-with-a-long-check-never-lands.md) | fixed |
+| [A quoted `SLIPWAY_PATH` made the redirector give 404 for everything](quoted-path-variable-gives-404.md) | fixed |
+| [`recover` never watches a one-node origin](recover-never-watches-a-one-node-origin.md) | fixed |
+| [`recover` publishes a change that was refused](recover-publishes-a-change-that-was-refused.md) | fixed |
+| [`recover` takes a spent mirror for an empty one](recover-takes-a-spent-mirror-for-an-empty-one.md) | fixed |
+| [A recovered stage undoes a revert](recovered-stage-undoes-a-revert.md) | fixed |
+| [A recovery ends jobs' keys, and may forget which stages were open](recovery-ends-jobs-keys.md) | open |
+| [A recovery that misses a rotation strands readers](recovery-that-misses-a-rotation-strands-readers.md) | partly fixed (not with an outdated `root.key.lists`) |
+| [The redirector expired packages by its own clock](redirector-expires-a-package-during-an-outage.md) | fixed |
+| [The redirector gave 404 for two URLs that it names](redirector-gives-404-for-its-own-advice.md) | fixed |
+| [A retained package gave 404 after nine changes of any symlink](redirector-loses-a-package-after-nine-relinks.md) | fixed |
+| [A redirector that can't reach itself needs every peer](redirector-that-cant-reach-itself-needs-every-peer.md) | fixed |
+| [Redirectors with the manual's peers can't be upgraded in turn](redirectors-with-the-manuals-peers-cant-be-upgraded-in-turn.md) | fixed, with a step in the upgrade |
+| [Release day's fix is refused](release-day-fix-is-refused.md) | fixed |
+| [A Release that lists its own signature is refused](release-that-lists-its-signature-is-refused.md) | fixed |
+| [A Release without the plain list empties apt](release-without-the-plain-list-empties-apt.md) | fixed |
+| [A repeated takedown erases a mended file](repeated-takedown-erases-a-mended-file.md) | fixed |
+| [`repo-add` after a revert is refused](repo-add-after-a-revert-is-refused.md) | fixed |
+| [A rerun with one other file name undoes a revert](rerun-with-one-other-file-name-undoes-a-revert.md) | fixed |
+| [A rerun with other paths and bytes replaces a reverted file](rerun-with-other-paths-and-bytes-replaces-a-reverted-file.md) | open |
+| [Restaging with `--check` blames another publish](restaging-with-check-blames-another-publish.md) | fixed |
+| [A restart forgets the stopped mirrors, and stops publishing](restart-forgets-stopped-mirrors-and-stops-publishing.md) | fixed |
+| [Restarted with the origin down, a redirector lost the deleted packages](restart-with-origin-down-loses-deleted-packages.md) | fixed |
+| [A restarted origin makes no xz patch](restarted-origin-makes-no-xz-patch.md) | fixed |
+| [A restarted redirector gave 503 for deleted packages, for minutes](restarted-redirector-refuses-deleted-packages.md) | fixed |
+| [A resting mirror serves a thief's version](resting-mirror-serves-a-thiefs-version.md) | fixed |
+| [A resume of a write-once file got 412 just after a cut](resume-of-a-write-once-file-is-refused.md) | fixed |
+| [A retried job with its own key undoes a revert](retried-job-with-its-own-key-undoes-a-revert.md) | fixed |
+| [A returned job lands twice under one id](returned-job-lands-twice-under-one-id.md) | fixed |
+| [Returned revisions lost a `stage remove`](returned-revisions-lose-a-stage-remove.md) | fixed |
+| [A returned stage omits a revert](returned-stage-omits-a-revert.md) | fixed |
+| [revert, cp and mv are refused for a package that was taken down](revert-and-mv-are-refused-for-a-taken-down-package.md) | fixed |
+| [`revert --of-id` undoes others' changes after a recovery](revert-of-an-id-undoes-others-after-recover.md) | fixed |
+| [The revert recipe refuses a suite's symlink](revert-recipe-refuses-a-suite-symlink.md) | fixed |
+| [A revert that no server kept is undone by a recovered stage](revert-that-no-server-kept-is-undone-by-a-recovered-stage.md) | open |
+| [`revoke` succeeds unmirrored when the public URL is down](revoke-succeeds-unmirrored-when-the-public-url-is-down.md) | fixed |
+| [A `revoke` that was run again stayed unconfirmed in the notes](revoke-that-is-run-again-stays-unconfirmed-in-the-notes.md) | fixed |
+| [A revoked key's revision came back from an old node, and landed](revoked-keys-revision-comes-back-from-an-old-node-and-lands.md) | fixed |
+| [Revoking a job's first key drops its rerun](revoking-a-jobs-first-key-drops-its-rerun.md) | fixed |
+| [A rollback after a change of source takes `/latest` back](rollback-after-a-change-of-source-goes-back.md) | fixed |
+| [A rollback is "not modified" at a stale mirror](rollback-is-not-modified-at-a-stale-mirror.md) | fixed |
+| [A rolling archive goes back between redirectors](rolling-archive-goes-back-between-redirectors.md) | fixed |
+| [`rotate` never ends beside steady publishes](rotate-never-ends-beside-steady-publishes.md) | fixed |
+| [Rotations lock out a far, new machine](rotations-lock-out-a-far-new-machine.md) | fixed |
+| [A rotten audit log stops landings for good](rotten-audit-log-stops-landings-for-good.md) | fixed |
+| [An rpm index with whole URLs is refused](rpm-index-with-full-urls-is-refused.md) | fixed |
+| [A second pattern spins the leader](second-immutable-pattern-spins-the-leader.md) | fixed |
+| [A second recovery loses a returned stage](second-recovery-loses-a-returned-stage.md) | fixed |
+| [A second recovery never asks the first one's old nodes](second-recovery-never-asks-the-old-nodes.md) | fixed |
+| [The second returned stage conflicts with the first](second-returned-stage-conflicts-with-the-first.md) | fixed |
+| [`setup` installs the key that was just replaced](setup-installs-the-key-that-was-just-replaced.md) | fixed |
+| [A signature is older than the file before it](signature-is-older-than-the-file-before-it.md) | fixed |
+| [A skipped version stops a slow mirror from jumping](skipped-version-stops-a-slow-mirror-from-jumping.md) | fixed |
+| [.slipwaypartial misses a compressed name](slipwaypartial-misses-a-compressed-name.md) | fixed |
+| [A slow mirror passes its memory for xz indexes](slow-mirror-passes-its-memory-for-xz-indexes.md) | fixed |
+| [Small indexes run the origin out of memory](small-indexes-run-the-origin-out-of-memory.md) | fixed |
+| [`stage remove` cancels an earlier check](stage-remove-cancels-an-earlier-check.md) | fixed |
+| [`stage remove` of a folder reads the head](stage-remove-of-a-folder-reads-the-head.md) | fixed |
+| [`stage remove` of one file takes its neighbours out](stage-remove-of-one-file-takes-its-neighbours-out.md) | fixed |
+| [`stage remove` refuses a staged deletion](stage-remove-refuses-a-staged-deletion.md) | fixed |
+| [A staged working copy is sent in a circle after a reverted fix](staged-working-copy-is-sent-in-a-circle-after-a-reverted-fix.md) | fixed |
+| [Stages past the limit stop backups and spreading](stages-past-the-limit-stop-backups-and-spreading.md) | fixed |
+| [A stale rpm database lands](stale-rpm-database-lands.md) | fixed |
+| [A stale list in xz with a filter lands](stale-xz-with-a-filter-lands-and-breaks-apt.md) | fixed |
+| [A suite that was deleted before the upgrade goes back](suite-deleted-before-the-upgrade-goes-back.md) | fixed |
+| [A suspended `get` blames the servers](suspended-get-blames-the-servers-and-fails.md) | fixed |
+| [A symlink ahead of its folder rewrites a write-once path](symlink-ahead-of-its-folder-rewrites-a-write-once-path.md) | fixed |
+| [A chain of symlinks stalls other keys' publishes](symlink-chain-stalls-other-keys-publishes.md) | fixed |
+| [A symlink in a folder's place rewrites a write-once path](symlink-in-a-folders-place-rewrites-a-write-once-path.md) | fixed, but for a file that is put behind the link later |
+| [`sync_hours` fall back to UTC in silence](sync-hours-fall-back-to-utc-silently.md) | fixed |
+| [A tag makes a returned stage omit a deletion](tag-makes-a-returned-stage-omit-a-deletion.md) | fixed |
+| [Tags are fetched past the monthly limit](tags-are-fetched-past-the-monthly-limit.md) | fixed |
+| [A take-out reads every revision](take-out-reads-every-revision.md) | open |
+| [A takedown that is run again erases a mended file that was staged anew](takedown-run-again-erases-a-restaged-mended-file.md) | fixed |
+| [`takedown` succeeds while a redirector gives the file](takedown-succeeds-while-a-redirector-gives-the-file.md) | fixed |
+| [A takedown that came back has no warrant](takedown-that-came-back-has-no-warrant.md) | fixed |
+| [A takedown waits for a monthly limit](takedown-waits-for-a-monthly-limit.md) | fixed |
+| [A takedown waits two days after a first copy](takedown-waits-two-days-after-a-first-copy.md) | fixed |
+| [A takedown with a key from a variable is lost](takedown-with-a-key-from-a-variable-is-lost.md) | fixed |
+| [A tree with many suites can't be imported](tree-with-many-suites-cant-be-imported.md) | fixed |
+| [After a recovery, apt without the archive's key keeps a lost index, and exits 0](trusting-apt-keeps-a-lost-index.md) | open |
+| [Two refreshes at pacman's service mix](two-refreshes-at-the-pacman-service-mix.md) | fixed |
+| [Two returned stages bring back a deleted file](two-returned-stages-bring-back-a-deleted-file.md) | fixed |
+| [An unchanged file in a later revision lands a withdrawn copy](unchanged-file-in-a-later-revision-lands-a-withdrawn-copy.md) | fixed |
+| [A version that nobody had taken stayed on offer after its only holder died](untaken-version-whose-packages-died-with-the-origin-stays-on-offer.md) | fixed |
+| [Following the advice of `recover` lost a missed mirror's versions](up-to-advice-loses-a-missed-mirrors-versions.md) | fixed |
+| [The upgrade guide's step erases a mended file](upgrade-step-erases-a-mended-file.md) | fixed |
+| [uv gets 412 for a wheel](uv-gets-412-for-a-wheel.md) | fixed |
+| [A version that a poll brings comes without its patch](version-from-a-poll-comes-without-its-patch.md) | fixed |
+| [The `watch` recipe can't go on after an expiry](watch-recipe-cant-go-on-after-an-expiry.md) | fixed |
+| [Whoever answers at a peer's URL is a peer](whoever-answers-at-a-peers-url-is-a-peer.md) | fixed |
+| [An xz patch passes a mirror's memory](xz-patch-passes-a-mirrors-memory.md) | fixed |
+| [xz patches pass the origin's memory](xz-patches-pass-the-origins-memory.md) | fixed |

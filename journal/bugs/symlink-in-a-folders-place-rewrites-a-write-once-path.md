@@ -1,6 +1,6 @@
 # A symlink in a folder's place rewrites a write-once path
 
-State: fixed
+State: fixed, but for a file that is put behind the link later
 
 **Found by** a model that read the rules for write-once paths.
 

@@ -1,0 +1,32 @@
+# What did new testers find in 0.8.0, and in the fixes?
+
+All testers and developers were models. Each tester had the manual, the promises and the known bugs, and none wrote the code that it tested.
+Their cases are in [`experiments/cases-0.9`](experiments/cases-0.9), and each has a page in [`bugs/`](bugs/README.md).
+
+| Tested | Finds | Of those, caused by a fix |
+|---|---|---|
+| 0.8.0: the core, with a record checked against the promises | 6: 3 wrong answers, 2 hangs, 1 other | |
+| 0.8.0: the mount, exports, caches and reading | 9: 1 wrong answer, 2 hangs, 6 others | |
+| 0.8.0: the operator's tools | 10: 4 security, 1 crash, 1 hang, 4 others | |
+| The fixes to stages and guards | 12: 8 losses, 2 security, 1 wrong answer, 1 other | 7 |
+| The fixes to the redirector and `setup` | 10: 6 wrong answers, 4 others | 7 |
+| The fixes to recovery | 6: 1 loss, 1 wrong answer, 4 others | 2, and 3 in the new return of stages |
+| The fixes to mirrors | 7: 1 wrong answer, 1 hang, 5 others | 3 |
+INDEXROW
+
+**What that shows.** Half an hour with a fix found as much as an hour with the release. Nearly every regression came from a fix that kept new state in order to know something:
+a job's shared id, a saved takedown, a count of refreshes, a pledge. The fixes that only moved a check held.
+The fixes of these finds have had no tester of their own yet.
+
+**What the fixes cost a quiet publish.** `slipway-lab fleet --internet --mirrors 24 --interval 3s --warm-up 4 --count 10 --sessions 3200`, on 32 idle cores, in turns:
+
+| Mirrors of 100 Mbit/s or more | 0.8.0 (146a8110) | 1735d162 |
+|---|---|---|
+| p50, s | 1.04, 1.04, 1.01 | 1.09, 1.11, 1.10 |
+| p99, s | 1.24, 1.18, 1.18 | 1.30, 1.32, 1.31 |
+| The origin's copies while seeding | 3.7, 3.6, 3.9 | 4.4, 4.6, 4.7 |
+
+The lag is probably the round trip in which [witnesses](rebooted-mirrors.md) are told, but that wasn't timed alone. The seeding trees differed in size (16 to 27 MB against 13), so the copies may not compare.
+
+**A flaky test.** `TestAnExportAfterAPowerCut` once read the earlier version's bytes. It mounted each cut from one file name. Another process's mount namespace had kept the last one mounted,
+so the kernel gave the same file system again. That repeats by hand with `unshare -m`. Each cut now has its own file.
