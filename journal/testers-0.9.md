@@ -12,7 +12,7 @@ Their cases are in [`experiments/cases-0.9`](experiments/cases-0.9), and each ha
 | The fixes to the redirector and `setup` | 10: 6 wrong answers, 4 others | 7 |
 | The fixes to recovery | 6: 1 loss, 1 wrong answer, 4 others | 2, and 3 in the new return of stages |
 | The fixes to mirrors | 7: 1 wrong answer, 1 hang, 5 others | 3 |
-INDEXROW
+| The fixes to the index check | 7: 1 crash, 1 stall, 5 wrong verdicts | 3, and a part of another |
 
 **What that shows.** Half an hour with a fix found as much as an hour with the release. Nearly every regression came from a fix that kept new state in order to know something:
 a job's shared id, a saved takedown, a count of refreshes, a pledge. The fixes that only moved a check held.

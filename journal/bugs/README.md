@@ -1063,6 +1063,7 @@ Those that had no page above.
 | [The Compose recipe refuses CRLF files](compose-recipe-refuses-crlf-files.md) | fixed |
 | [A copied mirror withholds `/latest` after each reboot](copied-mirror-withholds-latest-after-each-reboot.md) | fixed |
 | [A copy that is run again is refused for its source](copy-run-again-is-refused-for-its-source.md) | fixed |
+| [`mirror --once` gives up on a checkpoint that is cut](cron-mirror-gives-up-on-a-cut-checkpoint.md) | fixed |
 | [A cron mirror with a source stops for good after `rotate`](cron-mirror-with-a-source-stops-for-good-after-rotate.md) | fixed |
 | [A redirector that is cut off gives icons of another version](cut-off-redirector-gives-icons-of-another-version.md) | fixed |
 | [A cut pacman database lands behind its symlink](cut-pacman-database-lands-behind-its-symlink.md) | fixed |
@@ -1100,6 +1101,7 @@ Those that had no page above.
 | [A frozen mirror makes `pin` miss a new folder](frozen-mirror-makes-pin-miss-a-new-folder.md) | fixed |
 | [With two mirrors frozen, dnf's downloads went to the origin](frozen-mirrors-send-dnf-to-the-origin.md) | fixed |
 | [A frozen redirector stalls its clients](frozen-redirector-stalls-its-clients.md) | fixed under the package's unit |
+| [A frozen source holds up every other source's checkpoint](frozen-source-holds-up-every-checkpoint.md) | fixed |
 | [A full copy-on-write disk forgets the month's traffic](full-copy-on-write-disk-forgets-the-months-traffic.md) | fixed for a restart; a reboot on such a disk still forgets |
 | [A full disk ends HTTPS](full-disk-ends-https.md) | fixed |
 | [A full export can't be freed by an exclusion](full-export-cant-be-freed-by-an-exclusion.md) | fixed |
@@ -1149,6 +1151,7 @@ Those that had no page above.
 | [`member remove` after a recovery shut a missed mirror out](member-remove-after-a-recovery-shuts-a-missed-mirror-out.md) | fixed |
 | [micromamba mixes a sharded channel](micromamba-mixes-a-sharded-channel.md) | fixed |
 | [A mirror's dry run refuses a disk limit that would do](mirror-dry-run-refuses-a-limit-that-would-do.md) | fixed |
+| [A mirror never syncs from a source that allows two connections](mirror-never-syncs-from-a-source-that-allows-two-connections.md) | fixed |
 | [A missed mirror never offers a version that the recovery kept in part](missed-mirror-never-offers-a-half-spread-version.md) | fixed |
 | [A missed mirror never offers a number that the recovered log had](missed-mirror-never-offers-a-number-that-the-log-had.md) | fixed |
 | [A missed mirror never offers versions from before a rotation](missed-mirror-never-offers-versions-before-a-rotation.md) | fixed |
@@ -1278,6 +1281,7 @@ Those that had no page above.
 | [Two refreshes at pacman's service mix](two-refreshes-at-the-pacman-service-mix.md) | fixed |
 | [Two returned stages bring back a deleted file](two-returned-stages-bring-back-a-deleted-file.md) | fixed |
 | [An unchanged file in a later revision lands a withdrawn copy](unchanged-file-in-a-later-revision-lands-a-withdrawn-copy.md) | fixed |
+| [A former witness that is never reached again vouches for a restored disk](unreached-former-witness-vouches-for-a-restored-disk.md) | open |
 | [A version that nobody had taken stayed on offer after its only holder died](untaken-version-whose-packages-died-with-the-origin-stays-on-offer.md) | fixed |
 | [Following the advice of `recover` lost a missed mirror's versions](up-to-advice-loses-a-missed-mirrors-versions.md) | fixed |
 | [The upgrade guide's step erases a mended file](upgrade-step-erases-a-mended-file.md) | fixed |
@@ -1285,5 +1289,6 @@ Those that had no page above.
 | [A version that a poll brings comes without its patch](version-from-a-poll-comes-without-its-patch.md) | fixed |
 | [The `watch` recipe can't go on after an expiry](watch-recipe-cant-go-on-after-an-expiry.md) | fixed |
 | [Whoever answers at a peer's URL is a peer](whoever-answers-at-a-peers-url-is-a-peer.md) | fixed |
+| [A witness behind a balancer vouches for a restored disk](witness-behind-a-balancer-vouches-for-a-restored-disk.md) | open |
 | [An xz patch passes a mirror's memory](xz-patch-passes-a-mirrors-memory.md) | fixed |
 | [xz patches pass the origin's memory](xz-patches-pass-the-origins-memory.md) | fixed |
