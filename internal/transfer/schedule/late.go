@@ -78,9 +78,11 @@ func (s *Scheduler) review(now time.Time) (cancel []*Request) {
 				s.release(r, now)
 			}
 		}
-		r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait
+		r.Idle = now.Sub(r.lastByte) > s.idleTimeout+r.Wait && !s.isQueued(r, now)
 		givenUp := r.Job.abandoned&r.Source.bit != 0
 		crowding := queue > overload && (many || r.oversized(now)) && r.state == released && 2*r.received < r.bytes
+		// At a trickle, what a cancelled request has had sent fills the queue all the same, and its replacement waits behind that.
+		crowding = crowding && !s.isQueued(r, now) && (!s.singleFile.allowed || !s.window.trickling())
 		if r.Idle || givenUp || s.preempted(r.Job) || crowding || (r.state != onTime && !r.needed()) {
 			r.cancelled = true
 			cancel = append(cancel, r)

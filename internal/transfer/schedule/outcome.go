@@ -131,6 +131,9 @@ func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
 		s.judgeTrial(r, now)
 	}
 	source.lastAnswered = now
+	if now.Sub(r.created) < unqueued {
+		s.singleFile.end(now)
+	}
 	if r.state >= inLane { // its time was mostly spent waiting
 		return
 	}

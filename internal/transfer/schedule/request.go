@@ -185,6 +185,7 @@ func (s *Scheduler) Progress(r *Request, p Progress, now time.Time) {
 func (s *Scheduler) credit(r *Request) {
 	gain := max(r.received-r.lacked*object.MaxHeaderSize-r.credited, 0)
 	r.credited += gain
+	s.singleFile.bytes += gain
 	s.transfer.recent.bytes += float64(gain)
 	if r.Source.Role != LastResort {
 		s.transfer.search.peers.bytes += float64(gain)

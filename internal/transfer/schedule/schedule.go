@@ -16,6 +16,7 @@
 //  6. The origin holds everything and would win every race. So it is asked only
 //     while the others starve the receiver (supply.go).
 //  7. A very slow read tries an idle source, to see whether its link is to blame (trial.go).
+//  8. Behind a long queue it makes one request at a time (queue.go).
 //
 // A tree that is spreading through the fleet is not yet at the peers. Those rules then apply only to
 // what comes from the origin, and these to the rest:
@@ -79,6 +80,8 @@ type Scheduler struct {
 	trials   trials
 	paused   bool
 
+	singleFile singleFile
+
 	routes        Routes
 	revision      int // counts the changes of routes and sources
 	routing       routing
@@ -106,6 +109,7 @@ func New(o Options) *Scheduler {
 	if o.Eager {
 		s.firstLimit = eagerLimit
 		s.window.first = eagerWindow
+		s.singleFile.allowed = true
 	}
 	return s
 }
@@ -127,7 +131,8 @@ func (s *Scheduler) Next(now time.Time) Plan {
 	s.window.sample(now, slices.ContainsFunc(s.sources, func(relay *Source) bool { return relay.lanes > 0 }))
 	s.supply.advance(now, s.waiting())
 	s.clock(now)
-	plan.Cancel = s.review(now)
+	s.judgeQueue(now)
+	plan.Cancel = append(s.review(now), s.thin()...)
 
 	plan.Wake = s.wake(now)
 	if s.paused {
@@ -220,7 +225,7 @@ func (s *Scheduler) askFor(job *Job, choice *choice, now time.Time) (started []*
 
 // full reports whether the window has no room for another request.
 func (s *Scheduler) full() bool {
-	return len(s.requests) >= max(maxRequests, s.FeedConnections()+maxLimit) || s.window.full()
+	return s.singleFile.on && len(s.requests) > 0 || len(s.requests) >= max(maxRequests, s.FeedConnections()+maxLimit) || s.window.full()
 }
 
 // newRequest asks a source for the first of wants, or for as much of it as one
