@@ -130,3 +130,37 @@ func TestOnlyTheAdminsWarrantBringsAPatternBack(t *testing.T) {
 		t.Errorf("these would come back again: %+v", again)
 	}
 }
+
+func TestALateCheckpointTakesFilesDownOnceAndLiftsNothing(t *testing.T) {
+	owner := newWarrantor(credential.Admin, "admin")
+	lost := newFixture(t)
+	takeDown := func(content string) { lost.must(owner.countersign(lost.order(content))) }
+	heed := func(f *fixture) {
+		f.heedWarrants(lost, owner.public)
+		f.heed(lost)
+	}
+	lost.must(lost.change(admin, ""))
+	takeDown("lifted late")
+	takeDown("down again")
+	lost.must(Command{By: admin, Lift: 2})
+	f := lost.inNextEpoch(Restart{HeedsFrom: 1})
+	lost.must(Command{By: admin, Lift: 1})
+	takeDown("down again")
+	takeDown("new")
+	heed(f)
+	for _, file := range []string{"lifted late", "down again", "new"} {
+		if !f.isDown(file) {
+			t.Errorf("%q is up", file)
+		}
+	}
+	order, _ := f.takedowns.Latest(object.Sum([]byte("new")))
+	f.must(Command{By: admin, Lift: order.ID})
+	f = f.restored()
+	if heed(f); f.isDown("new") {
+		t.Error("the order came back after the admin had lifted it")
+	}
+	f = f.inNextEpoch(Restart{HeedsFrom: 1})
+	if heed(f); f.isDown("new") {
+		t.Error("the lifted order came back after another recovery")
+	}
+}
