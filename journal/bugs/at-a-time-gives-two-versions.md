@@ -15,4 +15,4 @@ A time that only the origin can tell now gets 503 at once while that is down, wh
 
 **Cost.** The present second takes up to 2 s to answer, in place of 1. `pin --at` waits for a time that is up to a minute ahead of its clock.
 
-**What remains,** by reading: a version whose commit is late is dated anew a moment after it. Whoever asks about its first date in that moment is given it, and later askers aren't. The wait also goes by the asker's clock, so one that is a second ahead of the origin's can still ask too soon. Closing both needs the origin to say which dates are final.
+**What remains,** by reading: a version whose commit is late is dated anew a moment after it. Whoever asks about its first date in that moment is given it, and later askers aren't. The wait also goes by the asker's clock, so one that is a second ahead of the origin's can still ask too soon. Closing both needs the origin to say which dates are final. `TestKnownASecondHasOneVersionJustAfterALateCommit` stands for that moment, with an origin that dates nothing anew.
