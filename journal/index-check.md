@@ -44,13 +44,14 @@ One key gets 256 MiB of 384. Small indexes have their own pool, so a fix never q
 `TestTheGuardAgreesWithAJudgeThatHasNoCache` follows random histories with restarts, damaged cache files, takedowns, rebases and landings. Its judge surveys both trees and judges every name.
 It shares the rules with the guard, so it finds wrong shortcuts and not wrong rules. For apt's names `TestTheGuardAgreesWithLookingEverythingUp` shares nothing. CI runs 40 histories; `-histories 400` takes minutes.
 
-It found six mistakes in the new code, none of which a case showed:
+It found eight mistakes in the new code, none of which a case showed:
 
 - An index that the catalog had not read watched nothing, and was missed by the move that read it.
 - A dangling `InRelease` behind a repointed folder wasn't looked at.
 - A carried step missed the suites that another's new symlink gave its deleted `Release`.
 - A carried `InRelease` wasn't judged again when the `Release` beside it changed.
 - A list counted as old through a `repomd.xml` that had been taken down, but only on a node that remembered it.
+- Twice, an index counted as unchanged by way of another path, which a version that it was carried over then changed.
 - A flat list with no packages here was refused for any file in a folder above it, but not when it was carried.
 
 ## Figures
@@ -76,6 +77,8 @@ In the run with 150 lists each suite's import took 6 to 20 s on 0.8.0, over two 
 - **That a proof need only follow what was lost.** A partial archive's declared names were then looked up at each update: 60,000 nodes in a test that allows 100.
 - **That refusing what couldn't be read would refuse nothing sound.** A pacman database with a field of 18 MB had only ever passed as "no index". Its fields are now read as a stream.
 - **That the tests' own archives were sound.** Two had a `Release` with no plain `Packages`. Real apt skipped such a list, so the tests were mended.
+
+A model that tested the rewrite then found three regressions and four older faults in half an hour, each with a page: this judge shares the rules, and measures no memory.
 
 ## What is left
 

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Only the XML forms were read.
 
-**Fix.** createrepo_c writes the XML's hash to the database's first table. If the first 16 kB have the hash that `repomd.xml` gives, the database is taken to name the same. Otherwise a small reader of SQLite's format lists its table of packages, which are judged as any others.
+**Fix.** createrepo_c writes the XML's hash to the database's first table. If the first 16 kB have the hash that `repomd.xml` gives, the database is taken to name the same. Otherwise a small reader of SQLite's format lists its table of packages, which are judged as any others when the `repomd.xml` is new.
 
 **Test.** `TestAnRPMDatabaseNamesItsPackages` and `TestAStaleRPMDatabaseIsJudged`.
 

@@ -133,25 +133,45 @@ func (l Links) isLinkedFromDists(file string) bool {
 // archives yields each real folder from whose "dists" clients reach an entry, and a path by which they do.
 func (l Links) archives(name string) iter.Seq2[string, string] {
 	return func(yield func(root, at string) bool) {
-		type place struct{ dir, rest string }
-		queue := []place{{path.Dir(name), path.Base(name)}}
+		queue := []*place{{dir: path.Dir(name), step: path.Base(name)}}
 		reached, roots := map[string]bool{queue[0].dir: true}, map[string]bool{}
 		for ; len(queue) > 0; queue = queue[1:] {
 			here := queue[0]
-			for _, entry := range append([]string{here.dir}, slices.Collect(l(here.dir))...) {
-				switch above := path.Dir(entry); {
-				case path.Base(entry) != "dists":
-					if !reached[above] {
-						reached[above], queue = true, append(queue, place{above, path.Base(entry) + "/" + here.rest})
+			for i, entry := range append([]string{here.dir}, slices.Collect(l(here.dir))...) {
+				above := &place{path.Dir(entry), path.Base(entry), here, here.length + 1 + len(here.step), here.links + min(i, 1)}
+				switch {
+				case above.length > maxPath || above.links > maxLinks:
+				case above.step != "dists":
+					if !reached[above.dir] {
+						reached[above.dir], queue = true, append(queue, above)
 					}
-				case !roots[above]:
-					if roots[above] = true; !yield(above, entry+"/"+here.rest) {
+				case !roots[above.dir]:
+					if roots[above.dir] = true; !yield(above.dir, above.path()) {
 						return
 					}
 				}
 			}
 		}
 	}
+}
+
+// maxLinks is as many symlinks as a reader follows.
+const maxLinks = 40
+
+// A place is a real folder, and the way on from there.
+type place struct {
+	dir, step string
+	next      *place
+	// length and links are those of the way after the step.
+	length, links int
+}
+
+func (p *place) path() string {
+	steps := []string{p.dir}
+	for ; p != nil; p = p.next {
+		steps = append(steps, p.step)
+	}
+	return path.Join(steps...)
 }
 
 // Symlinks can give a file any number of paths, of which those that go round in circles mean little.
@@ -183,7 +203,7 @@ func (l Links) Paths(name string) []string {
 				if dir == "." || strings.HasPrefix(link, dir+"/") {
 					next.circles++
 				}
-				if next.circles <= maxCircles && len(link)+len(rest) <= maxPath && !slices.Contains(w.links, link) {
+				if next.circles <= maxCircles && len(next.links) <= maxLinks && len(link)+len(rest) <= maxPath && !slices.Contains(w.links, link) {
 					ways = append(ways, next)
 				}
 			}

@@ -1,6 +1,7 @@
 package indexfile
 
 import (
+	"cmp"
 	"hash/maphash"
 	"iter"
 	"path"
@@ -28,7 +29,8 @@ func (p *Primaries) Note(file *File) {
 	switch file.Role {
 	case AsXML:
 		p.XML = recordOf(file).Name
-		p.Sum = string(slices.MaxFunc(file.Sums[:], func(a, b []byte) int { return len(a) - len(b) }))
+		longest := slices.MaxFunc(file.Sums[:], func(a, b []byte) int { return len(a) - len(b) })
+		p.Sum = string(longest[:min(len(longest), SHA512.hexLength())])
 	case AsZchunk:
 		p.Zchunk = recordOf(file).Name
 	case AsDatabase:
@@ -80,6 +82,7 @@ func ReadList(format Format, plain *Plain, earlier *List) (*List, error) {
 func (l *List) add(p *part) {
 	l.parts = append(l.parts, p)
 	l.bytes += p.bytes
+	l.Flaw = cmp.Or(l.Flaw, p.flaw)
 	l.Recognized = l.Recognized || len(p.blocks) > 0
 }
 

@@ -26,8 +26,11 @@ var (
 	errTooLarge    = errors.New("it has over 8 GiB")
 )
 
+// MagicBytes is how much of a file [Compression] needs.
+const MagicBytes = 14
+
 // lzmaDictionary returns the size that an lzma file's header gives, or 0 for any other file. The format has no magic number,
-// but its tools round that size up to two or three times a power of two, which no text or tar begins with.
+// but its tools round that size up to two or three times a power of two, and follow it with a likely length and a zero.
 func lzmaDictionary(start []byte) uint32 {
 	const lastProperties, least = 224, 4096
 	if len(start) < 5 || start[0] > lastProperties {
@@ -35,7 +38,16 @@ func lzmaDictionary(start []byte) uint32 {
 	}
 	size := binary.LittleEndian.Uint32(start[1:])
 	isUsual := start[0] == 0x5d && size%(1<<16) == 0
-	if size < least || (!isUsual && size>>bits.TrailingZeros32(size) > 3) {
+	if size < least {
+		return 0
+	}
+	if isUsual {
+		return size
+	}
+	if len(start) < MagicBytes || start[0] == 0 || start[13] != 0 || size>>bits.TrailingZeros32(size) > 3 {
+		return 0
+	}
+	if length := int64(binary.LittleEndian.Uint64(start[5:])); length < -1 || length > maxPlain { // where -1 is unknown
 		return 0
 	}
 	return size
@@ -87,7 +99,7 @@ type Plain struct {
 // Open decompresses content, whether or not it is compressed.
 func Open(content io.Reader, meter *Meter) (p *Plain) {
 	raw := bufio.NewReader(content)
-	start, _ := raw.Peek(len(decompress.XzMagic)) // the first read meets any error again
+	start, _ := raw.Peek(MagicBytes) // the first read meets any error again
 	p = &Plain{Compression: Compression(start), meter: meter, ends: []error{io.EOF}}
 	defer asDamage(&p.Err)
 	p.from, p.Err = p.decoder(raw, string(start))

@@ -142,6 +142,7 @@ type part struct {
 	blocks []block
 	digest Name // the sum of its records' keys
 	bytes  int
+	flaw   error // as in [Info]
 
 	chunk   chunk   // if [ReadChunks] made it
 	segment segment // if [readSegments] did

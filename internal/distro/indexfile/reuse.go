@@ -70,6 +70,7 @@ func ReadChunks(chunks iter.Seq2[object.ID, error], read func(object.ID) ([]byte
 	}
 	err := acrossChunks.end()
 	list.add(seam.end())
+	list.Flaw = cmp.Or(list.Flaw, acrossChunks.Flaw)
 	list.Blank = !list.Recognized && acrossChunks.Blank && inChunk.Blank
 	if err != nil {
 		return &List{Info: list.Info}, err
@@ -119,6 +120,7 @@ func readChunk(id object.ID, read func(object.ID) ([]byte, error), parser *contr
 	into.chunk = chunk{id, bytes.Clone(text[:start]), bytes.Clone(text[end:])}
 	parser.read = 0
 	_, err = parser.Write(text[start:end])
+	into.flaw, parser.Flaw = parser.Flaw, nil
 	return into.end(), err
 }
 
@@ -165,7 +167,7 @@ func readSegments(plain *Plain, earlier *List) (*List, error) {
 		return &List{Info: Info{Recognized: r.list.Recognized || r.parser.Recognized}}, err
 	}
 	r.open.segment = segment{} // whose last stanza may go on in another version
-	r.list.add(r.open.end())
+	r.endPart()
 	list := r.list
 	list.Blank = !list.Recognized && r.parser.Blank
 	return &list, nil
@@ -219,6 +221,11 @@ func (r *segmentReader) endSegment() {
 	if r.open.segment.length > 0 {
 		r.open.segment.sum = r.sum.Sum64()
 		r.sum.Reset()
-		r.list.add(r.open.end())
+		r.endPart()
 	}
+}
+
+func (r *segmentReader) endPart() {
+	r.open.flaw, r.parser.Flaw = r.parser.Flaw, nil
+	r.list.add(r.open.end())
 }

@@ -55,7 +55,7 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 		{name: "missing already", base: "r/pool/ " + list, send: list + ",Version:2", want: `names "r/pool/a.deb"`},
 		{name: "missing already, and left alone", base: "r/pool/b.deb= " + list, send: "-r/pool/b.deb", want: "-r/pool/b.deb"},
 		{name: "missing already, and now wrong", base: "r/pool/ " + list, send: "r/pool/a.deb=2", want: `names "r/pool/a.deb"`},
-		{name: "missing already, and copied", base: "pool/ dists/s/source/Sources=Filename:pool/a dists/t/source/", send: "dists/t/source/Sources=Filename:pool/a", want: "+dists/t/source/Sources"},
+		{name: "missing already, and copied", base: "pool/ dists/s/source/Sources=Filename:pool/a dists/t/source/", send: "dists/t/source/Sources=Filename:pool/a", want: `names "pool/a"`},
 		{name: "missing already from another list", base: "r/pool/ " + list, send: "r/dists/Packages=Filename:pool/a.deb", want: `names "r/pool/a.deb"`},
 		{name: "partial on purpose", base: "r/pool/ r/dists/s/ r/.slipwaypartial=/pool/a*", send: list, want: "+r/dists/s/Packages"},
 		{name: "partial elsewhere", base: "r/pool/ r/dists/s/ r/.slipwaypartial=/pool/b*", send: list, want: `names "r/pool/a.deb"`},
@@ -291,6 +291,9 @@ func TestAnIndexThatCouldBeReadStillCanBe(t *testing.T) {
 	const repomd = `repodata/p=<m/> repodata/repomd.xml=<repomd><data_type="primary"><location_href="repodata/p"/></data></repomd> `
 	const channel, unreadable = `a= repodata.json={"packages":{"a":{}}} `, `" can't be read as an index`
 	database := "os/a.pkg= " + pacmanDatabase(t, "readable.db", "")
+	empty := object.Sum(nil).String()
+	whole := "Package:a,Filename:pool/a,Size:0,SHA256:" + empty
+	const suites = "pool/a= dists/12/source/Sources=Filename:pool/a dists/13/source/Sources=Filename:pool/b "
 	linked := "os/a.pkg= os/core.db>core.db.tar.gz os/core.db.tar.gz=readable.db "
 	runOnBase(t, []row{
 		{name: "a list of nothing", base: list, send: "Packages=", want: "~Packages"},
@@ -317,6 +320,13 @@ func TestAnIndexThatCouldBeReadStillCanBe(t *testing.T) {
 		{name: "a wrong prefix", base: "r/pool/a= r/dists/s/source/Sources=Filename:pool/a", send: "r/dists/s/source/Sources=Filename:r/pool/a", want: `names "r/r/pool/a"`},
 		{name: "a wrong prefix in another form", base: list, send: "-Packages Packages.gz=Filename:r/pool/a", want: `names "r/pool/a"`},
 		{name: "a wrong prefix that leads somewhere", base: "r/a= r/Packages=Filename:a", send: "r/Packages=Filename:r/a", want: `names "r/r/a"`},
+		{name: "a broken list from another suite", base: suites, send: "dists/12/source/Sources=Filename:pool/b", want: `names "pool/b"`},
+		{name: "or a symlink to that suite", base: suites + "dists/stable>12", send: "dists/stable>13", want: `"dists/stable/source/Sources" names "pool/b"`},
+		{name: "or to a sound one", base: suites + "dists/stable>13", send: "dists/stable>12", want: "~dists/stable"},
+		{name: "Berkeley DB", send: "Packages=\x00\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x61\x15\x06\x00", want: "+Packages"},
+		{name: "a tool's warning in a list", base: "pool/a= Packages=" + whole, send: "Packages=a_warning," + whole, want: unreadable},
+		{name: "a list cut after a name", base: "pool/a= Packages=" + whole, send: "Packages=Package:a,Filename:pool/a,", want: unreadable},
+		{name: "a Release cut after its MD5s", base: "P= Release=MD5Sum:,_00_0_P,SHA256:,_" + empty + "_0_P", send: "Release=MD5Sum:,_00_0_P,", want: unreadable},
 		{name: "no plain list", base: "Packages.gz=1 Release=MD5Sum:,_00_2_Packages,_00_1_Packages.gz", send: "Release=MD5Sum:,_00_1_Packages.gz", want: `"Packages" only in compressed forms`},
 	})
 }

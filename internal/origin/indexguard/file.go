@@ -82,9 +82,8 @@ type parsed struct {
 
 // parse reads a plain list by its chunks only if it has no other form. They share one list, and the others couldn't reuse its parts.
 func (r *fileReader) parse(i *index, hasOthers bool, earlier *indexfile.List, meter *indexfile.Meter) (p parsed) {
-	const magicBytes = 8
 	raw := bufio.NewReader(r)
-	start, _ := raw.Peek(magicBytes) // the next read meets any error again
+	start, _ := raw.Peek(indexfile.MagicBytes) // the next read meets any error again
 	switch compression := indexfile.Compression(start); {
 	case i.format != indexfile.AptList || i.file.Size <= chunkedFile:
 	case compression == "" && !hasOthers:

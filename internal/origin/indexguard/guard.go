@@ -62,6 +62,7 @@ type Guard struct {
 	lists     *cache[listKey, *indexfile.List]
 	proofs    *cache[place, *proof]
 	sums      *cache[sumKey, indexfile.ShortSum]
+	pairings  *cache[pairing, bool]
 	shelf     shelf
 
 	tuning
@@ -92,6 +93,7 @@ func New(dir string) *Guard {
 		lists:     newCache[listKey](keptListBytes, func(l *indexfile.List) int { return entryBytes + l.Bytes() }),
 		proofs:    newCache[place](keptProofBytes, func(p *proof) int { return entryBytes + p.Bytes() }),
 		sums:      newCache[sumKey](keptSums, func(indexfile.ShortSum) int { return 1 }),
+		pairings:  newCache[pairing](keptSums, func(bool) int { return 1 }),
 		shelf:     shelf{dir: dir},
 		budget:    newBudget(),
 

@@ -93,6 +93,7 @@ func (m *memory) check(t *testing.T, g *Guard, before, after object.ID) error {
 var listPaths = []string{"dists/s/source/Packages", "dists/t/source/Packages"}
 
 type listed struct {
+	in   string
 	list object.ID
 	name string
 }
@@ -105,9 +106,9 @@ func faultsIn(t *testing.T, m *memory, root object.ID) map[listed]int {
 		content := m.source().open(t.Context(), list.Entry)
 		testrepo.Must(indexfile.Parse(indexfile.AptList, indexfile.Open(content, indexfile.NewMeter(t.Context(), nil)), func(f *indexfile.File) {
 			if file := testrepo.Must(resolve(t.Context(), tree, string(f.Name))); file.Kind != manifest.File {
-				faults[listed{list.Sum, string(f.Name)}] = 1
+				faults[listed{name, list.Sum, string(f.Name)}] = 1
 			} else if int64(file.Size) != f.Size {
-				faults[listed{list.Sum, string(f.Name)}] = 2
+				faults[listed{name, list.Sum, string(f.Name)}] = 2
 			}
 		}))
 		content.stop()
@@ -296,18 +297,15 @@ func TestADamagedFolderHoldsUpOnlyTheDeletionOfPackages(t *testing.T) {
 func TestAStaleRPMDatabaseIsJudged(t *testing.T) {
 	m := newMemory()
 	root := m.set(t, object.ID{}, "repodata/1", m.file("<m/>"))
-	root = m.set(t, root, "repodata/2", m.file(string(testrepo.Must(os.ReadFile("../../distro/indexfile/testdata/rpm/primary.sqlite.gz")))))
-	for sum, isStale := range map[string]bool{"ab": false, "ac": true} { // the database was made from the first
-		repomd := fmt.Sprintf(`<repomd><data type="primary"><checksum type="sha256">%s</checksum><location href="repodata/1"/></data>`+
+	database := m.file(string(testrepo.Must(os.ReadFile("../../distro/indexfile/testdata/rpm/primary.sqlite.gz"))))
+	root = m.set(t, root, "repodata/2", database)
+	for sum, want := range map[string]string{"ab": "<nil>", "ac": `"repodata/2" names "p/0.rpm", which would be missing, and 298 more`} { // it was made from the first
+		repomd := fmt.Sprintf(`<repomd><data type="primary"><checksum type="sha512">%s</checksum><location href="repodata/1"/></data>`+
 			`<data type="primary_db"><location href="repodata/2"/></data></repomd>`, strings.Repeat(sum, 32))
-		step := testrepo.Must(New("").Compare(t.Context(), m.source(), root, m.set(t, root, "repodata/repomd.xml", m.file(repomd))))
-		judged := step.after.mark("repodata/repomd.xml").indexes
-		if last := judged[len(judged)-1]; (last.format == indexfile.PrimaryDatabase) != isStale {
-			t.Errorf("with the hash %s, the last index is %q", sum, last.At)
+		next := m.set(t, root, "repodata/repomd.xml", m.file(repomd))
+		if err := m.check(t, New(""), root, next); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("with the hash %s: got %v", sum, err)
 		}
-	}
-	repomd := `<repomd><data type="primary"><location href="repodata/1"/></data><data type="primary_db"><location href="repodata/2"/></data></repomd>`
-	if err := m.check(t, New(""), root, m.set(t, root, "repodata/repomd.xml", m.file(repomd))); !strings.Contains(fmt.Sprint(err), `"repodata/2" names "p/0.rpm", which would be missing, and 298 more`) {
-		t.Errorf("got %v", err)
+		m.wantCheap(t, New(""), "a fix after a restart", next, m.set(t, next, "news", m.file("")), 2, 100) // the two in XML
 	}
 }

@@ -79,7 +79,7 @@ func (s *Step) settle(ctx context.Context) error {
 func (s *Step) ReadNew(ctx context.Context) error {
 	tasks := s.after.tasksOf(ctx, s.touched)
 	err := inParallel(ctx, s.before, len(tasks), func(before *finder, at int) error {
-		if i := tasks[at].index; i.file.Size > s.after.quickFile && !s.before.has(ctx, i) {
+		if i := tasks[at].index; i.file.Size > s.after.quickFile {
 			earlier, _ := before.formsOf(i)
 			_ = s.after.readAhead(before.ctx, i, earlier) // whoever needs it meets the same error
 		}
@@ -103,7 +103,7 @@ type check struct {
 	ctx           context.Context
 	now, previous *finder
 	exempt        *Exemptions
-	// isNew says that the first tree has no index with its content and bases, or that apt didn't read it there.
+	// isNew says that the first tree gave clients something else in its place, or that apt didn't read it there.
 	isNew bool
 	// earlier are the forms that the first tree has in its place, if it is new.
 	earlier []*index
@@ -112,7 +112,6 @@ type check struct {
 
 func (r *round) newCheck(now *finder, t task) *check {
 	c := &check{round: r, task: t, ctx: now.ctx, now: now, previous: r.before.finder(now.ctx)}
-	c.isNew = t.index != nil && !r.before.has(c.ctx, t.index)
 	c.exempt = NewExemptions(c.readPartial)
 	return c
 }
@@ -148,10 +147,46 @@ func (c *check) judge() error {
 	if matters, err := c.othersMatter(); !matters {
 		return err
 	}
+	if !c.isNew {
+		if err := c.findIfNew(); err != nil {
+			return err
+		}
+	}
 	if c.isNew {
 		return c.judgeNew()
 	}
 	return c.judgeKept()
+}
+
+// findIfNew goes by the index's own place. A copy elsewhere shows nothing, since that may never have been judged.
+func (c *check) findIfNew() error {
+	holds := func(m *mark, match func(*index) bool) bool {
+		return m != nil && slices.ContainsFunc(m.indexes, match) && !c.before.isWithdrawn(c.ctx, m.end)
+	}
+	if !holds(c.before.mark(c.mark.path), c.index.sameAs) {
+		was, err := c.previous.markAt(c.index.entry)
+		if c.isNew = !holds(was, c.index.sameAs); c.isNew || err != nil {
+			return err
+		}
+		c.excuses.add(&c.excuses.always, c.mark.path) // since that lies elsewhere
+	}
+	if c.index.format != indexfile.AptList || len(c.links) == 0 || !c.touched.has(c.mark.path) {
+		return nil
+	}
+	for _, at := range indexfile.Links(c.after.linksTo).Paths(c.mark.path) { // a suite's symlink may have been pointed at it
+		was, err := c.previous.markAt(at)
+		if err != nil {
+			return err
+		}
+		if holds(was, func(i *index) bool { return i.Bases[0] == c.index.Bases[0] && i.content() != c.index.content() }) {
+			repointed := *c.index
+			repointed.At, repointed.entry = at, at
+			c.index, c.isNew = &repointed, true
+			c.excuses.add(&c.excuses.always, c.mark.path)
+			break
+		}
+	}
+	return nil
 }
 
 // othersMatter reports whether the index has to be judged again, if it has passed before.
@@ -243,6 +278,9 @@ func (c *check) judgeNew() (err error) {
 	}
 	if err == nil {
 		err = c.judgeRelisted(relisted)
+	}
+	if err == nil {
+		err = c.judgeDatabase(found.Primaries)
 	}
 	return err
 }

@@ -70,7 +70,10 @@ func (c *check) hasNoPool(list *indexfile.List, last lastVersion) (bool, error) 
 	if format := c.index.format; format != indexfile.AptList && format != indexfile.Pacman {
 		return false, nil
 	}
-	if last.hasPool || (len(c.earlier) > 0 && !last.namesFiles) || (len(c.earlier) == 0 && c.Delayed) {
+	if last.hasPool || (len(c.earlier) > 0 && !last.namesFiles) {
+		return false, nil
+	}
+	if len(c.earlier) == 0 && c.Delayed && c.before.copyOf(c.ctx, c.index) == nil {
 		return false, nil
 	}
 	trees := []*finder{c.now, c.previous}

@@ -181,3 +181,16 @@ func TestATreeMayHaveOnlySoManyMarks(t *testing.T) {
 		t.Errorf("an update gave %v", err)
 	}
 }
+
+func TestNoIndexIsSoughtBehindMoreSymlinksThanAReaderFollows(t *testing.T) {
+	m := newMemory()
+	entries := map[string]manifest.Entry{"0/Packages": m.file("")}
+	for i := range 200 { // each folder is an archive, and leads on to the one before
+		link := manifest.Entry{Kind: manifest.Symlink, Target: fmt.Sprint("../", i)}
+		entries[fmt.Sprint(i+1, "/next")], entries[fmt.Sprint(i+1, "/dists")] = link, link
+	}
+	v := testrepo.Must(New("").view(t.Context(), m.source(), m.setAll(t, object.ID{}, entries)))
+	if found := len(v.mark("0/Packages").indexes); found != maxLinks {
+		t.Errorf("it is in %d archives", found)
+	}
+}

@@ -112,14 +112,12 @@ func baseOf(i *index, known *summary, find func(base, name string) (manifest.Ite
 // addPrimaries adds the forms of the list that a repomd.xml names. Older ones may lie beside them, and count for nothing.
 func (f *finder) addPrimaries(m *mark, repomd *index, primaries indexfile.Primaries) error {
 	for format, name := range primaries.Forms() {
-		file, err := f.findAndWatch(m, repomd.Bases[0], name)
-		i := &index{format, indexfile.Reading{At: path.Join(repomd.Bases[0], name), Bases: repomd.Bases}, detach(file), repomd.entry}
-		counts := err == nil && file.Kind == manifest.File
-		if counts && format == indexfile.PrimaryDatabase {
-			counts, err = f.differsFromXML(i, primaries.Sum)
+		if format == indexfile.PrimaryDatabase { // see [check.judgeDatabase]
+			continue
 		}
-		if counts && err == nil {
-			err = f.addIndex(m, i)
+		file, err := f.findAndWatch(m, repomd.Bases[0], name)
+		if err == nil && file.Kind == manifest.File {
+			err = f.addIndex(m, repomd.listAt(format, name, file))
 		}
 		if err != nil {
 			return err
@@ -128,8 +126,7 @@ func (f *finder) addPrimaries(m *mark, repomd *index, primaries indexfile.Primar
 	return nil
 }
 
-// differsFromXML reports whether a database may name other packages than the XML list with a hash.
-func (f *finder) differsFromXML(database *index, sum string) (differs bool, _ error) {
-	err := f.ReadText(f.ctx, f.Source, database.file.Entry, func(plain *indexfile.Plain) { differs = !indexfile.IsMadeFrom(plain, sum) })
-	return differs, err
+// listAt returns a form of a Repomd's list of packages.
+func (i *index) listAt(format indexfile.Format, name string, file manifest.Item) *index {
+	return &index{format, indexfile.Reading{At: path.Join(i.Bases[0], name), Bases: i.Bases}, detach(file), i.entry}
 }

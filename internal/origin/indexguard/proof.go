@@ -28,6 +28,11 @@ const maxSince = 200_000
 // unproven yields a list's records but for those that a proof covers, and that nothing has changed since.
 func (c *check) unproven(at place, list *indexfile.List) iter.Seq[indexfile.Record] {
 	p, found := c.after.proofs.get(at)
+	if twin := c.before.copyOf(c.ctx, c.index); twin != nil { // as after a promotion
+		if better, known := c.after.proofs.get(place{at.base, indexfile.Stem(twin.entry)}); known {
+			p, found = better, true
+		}
+	}
 	if !found {
 		return list.Records()
 	}

@@ -125,7 +125,7 @@ func (v view) read(ctx context.Context, i *index, earlier []*index, meter *index
 
 // keep remembers what a file has been found to hold, unless its reading was interrupted.
 func (v view) keep(ctx context.Context, i *index, p parsed, meter *indexfile.Meter) (*summary, *indexfile.List, error) {
-	s, err := newSummary(p.List, p.problem, meter)
+	s, err := newSummary(i.format, p.List, p.problem, meter)
 	if err := ctx.Err(); err != nil {
 		return nil, nil, err
 	}
@@ -177,12 +177,13 @@ func (v view) readAhead(ctx context.Context, i *index, earlier []*index) error {
 	return err
 }
 
-// has reports whether the tree has an index that names the same files.
-func (v view) has(ctx context.Context, i *index) bool {
+// copyOf returns an index of the tree that names the same files, wherever it lies, or nil.
+func (v view) copyOf(ctx context.Context, i *index) *index {
 	for path := range v.labelled(i.label()) {
-		if m := v.mark(path); slices.ContainsFunc(m.indexes, i.sameAs) && !v.isWithdrawn(ctx, m.end) {
-			return true
+		m := v.mark(path)
+		if at := slices.IndexFunc(m.indexes, i.sameAs); at >= 0 && !v.isWithdrawn(ctx, m.end) {
+			return m.indexes[at]
 		}
 	}
-	return false
+	return nil
 }

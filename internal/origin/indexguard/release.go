@@ -87,6 +87,9 @@ func (c *check) judgeRelisted(names []string) error {
 		}
 		for _, i := range m.indexes {
 			list := (&round{Step: c.Step}).newCheck(c.now, task{m, i})
+			if err := list.findIfNew(); err != nil {
+				return err
+			}
 			if list.isNew || !indexfile.IsInComponent(i.At) {
 				continue
 			}

@@ -62,6 +62,8 @@ func (s *Step) checkReplacement(before, after *finder, m *mark, name string) err
 		return err
 	case was.Recognized && was.isReadable() && (!is.isReadable() || (m.end.Size == 0 && indexfile.Stem(name) != name)):
 		return unreadable(name, is)
+	case was.Recognized && was.isReadable() && was.Flaw == "" && is.Flaw != "":
+		return unreadable(name, &summary{Problem: is.Flaw})
 	case was.isReadable() && was.Primaries.XML != "" && is.Primaries.XML == "":
 		return faultf("make it again", "%q would name no primary list of packages", name)
 	case next.format == indexfile.Conda && was.isReadable() && was.NamesID != is.NamesID:

@@ -19,7 +19,7 @@ import (
 
 const (
 	// shelfFormat ends each file's name. It must change with what a parser makes of any file, and with what has a mark.
-	shelfFormat = ".4"
+	shelfFormat = ".5"
 	marksFile   = "marks" + shelfFormat
 	// maxShelfBytes has room for over a thousand of Debian's lists.
 	maxShelfBytes = 1 << 30

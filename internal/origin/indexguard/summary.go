@@ -23,7 +23,9 @@ type summary struct {
 	// Problem, unless empty, is why it can't be read. Undecoded says that its compression is at fault, and Foreign that it is of a kind which isn't read.
 	Problem            string
 	Undecoded, Foreign bool
-	Primaries          indexfile.Primaries
+	// Flaw, unless empty, is why its package manager would refuse it, although it can be read.
+	Flaw      string
+	Primaries indexfile.Primaries
 	// First has its first names, and Pools the [indexfile.Pool] of them all, unless there are many.
 	First, Pools []string
 	// Above is set if there are many, to the steps up that the farthest of them takes.
@@ -45,11 +47,15 @@ var withdrawn = &summary{}
 
 const maxPools = 64
 
-func newSummary(list *indexfile.List, problem error, meter *indexfile.Meter) (*summary, error) {
+func newSummary(format indexfile.Format, list *indexfile.List, problem error, meter *indexfile.Meter) (*summary, error) {
 	s := &summary{Recognized: list.Recognized, Blank: list.Blank, Primaries: list.Primaries}
 	if problem != nil {
 		s.Problem, s.Foreign = fmt.Sprintf("%.300v", problem), errors.Is(problem, indexfile.ErrCompression)
 	}
+	if list.Flaw != nil {
+		s.Flaw = fmt.Sprintf("%.300v", list.Flaw)
+	}
+	isForApt := format == indexfile.Release || format == indexfile.AptList
 	above, hasMany := "", false
 	for r := range list.Records() {
 		if len(r.Name) > manifest.MaxPath {
@@ -59,6 +65,9 @@ func newSummary(list *indexfile.List, problem error, meter *indexfile.Meter) (*s
 			s.First = append(s.First, strings.Clone(r.Name))
 		}
 		algorithm, _, given := r.Sum()
+		if isForApt && s.Flaw == "" && (!given || algorithm < indexfile.SHA256 || r.Size == indexfile.UnknownSize) {
+			s.Flaw = fmt.Sprintf("it gives no size or no strong hash for %.200q", r.Name)
+		}
 		s.HasOtherSums = s.HasOtherSums || (given && algorithm != indexfile.SHA256)
 		for strings.HasPrefix(r.Name[min(len(above), len(r.Name)):], "../") && strings.HasPrefix(r.Name, above) {
 			above += "../"
@@ -88,7 +97,7 @@ func (s *summary) folders() []string {
 
 func (s *summary) bytes() int {
 	p := s.Primaries
-	size := 2*entryBytes + 8*cap(s.names) + len(s.Problem) + len(p.XML) + len(p.Zchunk) + len(p.Database) + len(p.Sum)
+	size := 2*entryBytes + 8*cap(s.names) + len(s.Problem) + len(s.Flaw) + len(p.XML) + len(p.Zchunk) + len(p.Database) + len(p.Sum)
 	for _, name := range slices.Concat(s.First, s.Pools) {
 		size += 24 + len(name)
 	}
