@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** A CRC over each xz list's text. A list with the filter for Itanium or RISC-V needs `--allow-missing`.
 
-lzip, lzop, lrzip and compress still pass beside a readable form. apt fetches none of them, and pacman's one database is refused in them.
+lzip, lzop, lrzip and compress still pass beside a readable form. apt fetches none of them, and a pacman database in one passes unread, unless it replaces one that was read.

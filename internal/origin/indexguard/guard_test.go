@@ -166,11 +166,11 @@ func TestWorkFollowsTheChange(t *testing.T) {
 		t.Fatal(err)
 	}
 	whole := m.gets
-	if err := m.check(t, guard, object.ID{}, root); err != nil {
-		t.Fatal(err)
-	}
+	first := m.set(t, root, "dists/s/source/Packages", m.file(string(testindex.Text(1, 20_000, 9))))
+	m.wantCheap(t, guard, "the first edit, which has no proof", root, first, 10, 4*20_000)
+	root = first
 	for name, next := range map[string]object.ID{
-		"an edit":    m.set(t, root, "dists/s/source/Packages", m.file(string(testindex.Text(1, 20_000, 7, 15_000)))),
+		"an edit":    m.set(t, root, "dists/s/source/Packages", m.file(string(testindex.Text(1, 20_000, 7, 9, 15_000)))),
 		"a deletion": m.set(t, root, "pool/main/other.deb", manifest.Entry{}),
 	} {
 		m.gets, m.loads = 0, 0

@@ -295,6 +295,9 @@ func (c *check) judgeReadable(known *summary) error {
 	if exempt, err := c.exempt.Has(i.At); exempt || err != nil {
 		return err
 	}
+	if known.Foreign && i.format == indexfile.Pacman { // repo-add can write it, and pacman finds it by a symlink whose last version is compared
+		return nil
+	}
 	if known.Foreign {
 		forms, err := c.now.formsOf(i)
 		for _, form := range forms {
