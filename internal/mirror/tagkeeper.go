@@ -23,7 +23,7 @@ const (
 	tagLeasePrefix = "tag/"
 	begunTagsKey   = "mirror/tags/1"
 	// After a tagged version has filled the disk, a mirror waits shortageFactor times as long as it had
-	// tried, and at least twice as long as last time. So a passing shortage costs little, and a lasting one few downloads.
+	// downloaded in vain, and at least twice as long as last time. So a passing shortage costs little, and a lasting one few downloads.
 	shortageFactor = 10
 )
 
@@ -38,10 +38,14 @@ type tagKeeper struct {
 	pool  *fetch.Pool
 	// begun has the trees of the versions whose transfer has started, by number.
 	begun map[uint64]object.ID
+	// paused is how long the pool has stood still during the current tag.
+	paused time.Duration
+	// wasted is how long the current round has downloaded tags that didn't fit.
+	wasted time.Duration
 }
 
 func (m *Mirror) newTagKeeper() *tagKeeper {
-	k := &tagKeeper{m, findLease(m.store, tagLeasePrefix), m.sources.tagPool, map[uint64]object.ID{}}
+	k := &tagKeeper{Mirror: m, lease: findLease(m.store, tagLeasePrefix), pool: m.sources.tagPool, begun: map[uint64]object.ID{}}
 	_ = loadMeta(m.store, begunTagsKey, &k.begun) // or else their bytes may be fetched again
 	return k
 }
@@ -54,7 +58,6 @@ func (m *Mirror) keepsTagged(version uint64) bool {
 func (k *tagKeeper) run(ctx context.Context) {
 	var shortageWait time.Duration
 	for retry := (backoff{longest: 10 * time.Second}); ctx.Err() == nil; {
-		began := time.Now()
 		err := k.fetchAll(ctx)
 		if ctx.Err() != nil || !k.config.KeepTags {
 			return
@@ -62,7 +65,7 @@ func (k *tagKeeper) run(ctx context.Context) {
 		k.health.report(keepingTags, err)
 		switch {
 		case errors.Is(err, store.ErrFull):
-			shortageWait = min(max(time.Second, 2*shortageWait, shortageFactor*time.Since(began)), longestShortageWait)
+			shortageWait = min(max(time.Second, 2*shortageWait, shortageFactor*k.wasted), longestShortageWait)
 			k.awaitOtherTags(ctx, shortageWait)
 		case err != nil:
 			retry.pause(ctx)
@@ -84,9 +87,13 @@ func (k *tagKeeper) awaitOtherTags(ctx context.Context, longest time.Duration) {
 
 // fetchAll tries each tag that is lacking. It keeps what it has of unfinished ones, unless the disk is full.
 func (k *tagKeeper) fetchAll(ctx context.Context) (failures error) {
+	k.wasted = 0
 	for _, tag := range slices.Backward(k.lacking(k.board.State())) {
+		began := time.Now()
+		k.paused = 0
 		err := k.fetch(ctx, tag)
 		if errors.Is(err, store.ErrFull) {
+			k.wasted += time.Since(began) - k.paused
 			clear(k.begun)
 			err = errors.Join(err, k.lease.release(), k.store.Collect(ctx))
 		}
@@ -199,7 +206,11 @@ func (k *tagKeeper) giveWay(ctx context.Context, root trust.SignedRoot) error {
 		case k.health.status().DiskFull:
 			return store.ErrFull
 		default:
-			resume = k.pool.Pause()
+			since, unpause := time.Now(), k.pool.Pause()
+			resume = func() {
+				unpause()
+				k.paused += time.Since(since)
+			}
 		}
 		running := delay.For(ctx, reviewEvery/5)
 		resume()

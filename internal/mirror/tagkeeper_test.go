@@ -1,6 +1,8 @@
 package mirror
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -25,6 +27,44 @@ func TestATagIsFetchedSoonAfterAPassingShortage(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		m.expect("/v/old/iso", 200, tagged)
 	})
+}
+
+func TestOnlyTimeSpentInVainLengthensTheWaitAfterAShortage(t *testing.T) {
+	t.Parallel()
+	// The mirror spends 80 s or more on a large file, and about 10 s on the tag that then doesn't fit.
+	for _, large := range []string{"another tag", "a new version"} {
+		t.Run(large, func(t *testing.T) {
+			t.Parallel()
+			testcluster.Simulate(t, testcluster.Options{Retention: time.Minute}, func(t *testing.T, origin *testcluster.Cluster) {
+				f := &flotilla{Cluster: origin, t: t, repo: origin.RepoFile}
+				tagged, admin := noise(1, 12e6), f.Client(f.AdminKey)
+				publishLarge := func() uint64 { return f.Publish(map[string]string{"iso": string(noise(2, 8e6))}) }
+				must(admin.Tag(t.Context(), control.Tagging{Name: "old", Version: f.Publish(map[string]string{"iso": string(tagged)})}))
+				if large == "another tag" {
+					must(admin.Tag(t.Context(), control.Tagging{Name: "large", Version: publishLarge()}))
+				}
+				head := f.Publish(map[string]string{"iso": "small"})
+
+				m := f.keyed("mirror")
+				m.settings.KeepTags, m.settings.DownloadLimit = true, 100e3
+				m.start(t).await(head)
+				if large == "a new version" {
+					time.Sleep(5 * time.Second)
+					publishLarge()
+					time.Sleep(time.Minute) // it shares the link with the tag's requests in flight
+				}
+				time.Sleep(time.Minute)
+				eventually(t, "the large file", func() bool { return m.store.Kept().Count == 2 })
+				m.store.SetDiskLimit(1e6)
+				eventually(t, "the tag not to fit", func() bool {
+					return strings.Contains(fmt.Sprint(m.health.status().Problems), "tag old: the store has reached its disk limit")
+				})
+				m.store.SetDiskLimit(0)
+				time.Sleep(5 * time.Minute)
+				m.expect("/v/old/iso", 200, tagged)
+			})
+		})
+	}
 }
 
 func TestATagIsFetchedSoonAfterTheOriginIsBack(t *testing.T) {
