@@ -38,7 +38,7 @@ Each cell has the commands that were mixed, of 160,000; the share that got a rep
 | Errors and prompts | 1,905; 30%; 7 min | 1; 70%; 25 min | 7; 40%; 26 min | 0; 28%; 17 min |
 | And stalls | 5,076; 34%; 7 min | 3; 72%; 29 min | 2; 44%; 25 min | 1; 32%; 19 min |
 | And stalls by a proxy | 5,076; 34%; 7 min | 3; 72%; 29 min | 2; 44%; 25 min | 11; 32%; 19 min |
-| And other repositories | 2,211; 33%; 7 min | 0; 69%; 21 min | 0; 48%; 23 min | 8; 41%; 17 min |
+| And other repositories | 2,211; 33%; 7 min | 0; 69%; 21 min | 0; 48%; 23 min | 15; 41%; 17 min |
 | All that by a proxy | 5,173; 36%; 8 min | 0; 72%; 29 min | 2; 51%; 26 min | 33; 45%; 20 min |
 | Shared, every 10 s | 11; 6%; 2 min | 338; 66%; 14 min | 315; 25%; 14 min | 0; 1%; 2 min |
 | Shared, every 10 s, slowly | 757; 9%; 2 min | 930; 65%; 14 min | 738; 24%; 14 min | 309; 7%; 8 min |
@@ -60,7 +60,7 @@ By client, with 0.8.0's figures in brackets, of 20,000 commands:
 | Parallel pacman | 0 (14); 0% (4%); 0 s | 0 (191); 14% (21%); 5 min | 0 (723); 41% (31%); 10 min | 0 (0); 1% (2%); 30 s |
 | dnf 4 | 0 (0); 7% (0%); 4 min | 0 (150); 63% (24%); 13 min | 2 (589); 68% (31%); 19 min | 184 (162); 22% (11%); 8 min |
 | dnf 5 | 0 (25); 0% (6%); 0 s | 0 (417); 10% (33%); 5 min | 3 (1,046); 39% (38%); 9 min | 0 (0); 2% (9%); 90 s |
-| zypper | 0 (0); 0% (3%); 73 s | 0 (128); 30% (35%); 6 min | 17 (511); 49% (36%); 10 min | 125 (109); 8% (12%); 4 min |
+| zypper | 0 (0); 0% (3%); 73 s | 0 (128); 30% (35%); 6 min | 17 (511); 48% (36%); 11 min | 125 (109); 8% (12%); 4 min |
 | conda | 0 (0); 0% (20%); 41 s | 0 (189); 11% (55%); 10 min | 0 (788); 26% (57%); 11 min | 0 (0); 1% (16%); 59 s |
 | micromamba | 0 (0); 0% (1%); 0 s | 0 (563); 13% (42%); 6 min | 0 (738); 27% (47%); 6 min | 0 (107); 4% (13%); 3 min |
 
@@ -68,7 +68,18 @@ So dnf 4 and serial pacman are staler than they were, and every client that asks
 
 ## The real tools
 
-The lab's run is still to come.
+`slipway-lab one-url --duration 10m --two-entries --seed 901` ran on four cores of a very busy machine, with parallel pacman, three awkward forms of dnf 4, dnf 5 and zypper added. It has no client that imports a key.
+
+| | Installs | Failed | Mixed: alone; shared | Stalest | From mirrors |
+|---|---|---|---|---|---|
+| 0.8.0 | 3,270 | 1 | 0; 1 | 79 s | 98.0% |
+| The first form of these rules | 3,500 | 2 | 0; 2 | 432 s | 97.8% |
+| A later form | 3,980 | 11 | 0; 2 | 309 s | 98.1% |
+| pacman alone for 8 minutes, with names that share no redirector | 979 | 0 | 0; 0 | 65 s | 99.3% |
+
+The lab didn't show 0.8.0 mixing a lone client, so it shows no gain there: that needs a publish inside one command's few milliseconds of doubt, which the cases arrange. The stalest is the dnf that alternates between two commands.
+Every failure was pacman's timeout when both of its names led to the frozen redirector, and the 11 came in four freezes. That is 0.28%, against a target of 0.1%. All clients get one order of addresses in each second, so such failures come in bunches, but three runs can't show that this is chance.
+The lab freezes a process for 22 s with no watchdog. The guide's lines for pacman, as in the last row, avoid them. None of these runs had the last changes, for [lost versions](bugs/dnf-that-polls-keeps-a-lost-version.md) and [apt's connections](bugs/one-apt-update-names-two-versions.md), and nor had the model's tables.
 
 ## What it costs
 

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestALostVersionIsRefusedHoweverOftenItIsTried`, seen to fail without the fix, and `TestALostVersionFailsASlowCommandButNotEveryLaterOne`.
 
-**Cost.** dnf 4 or a serial pacman that ran within two minutes before the loss fails one command with 410.
+**Cost.** At first [a dnf that polled failed for two minutes](dnf-that-polls-keeps-a-lost-version.md).

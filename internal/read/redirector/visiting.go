@@ -39,6 +39,7 @@ func (t *treeHandler) readInVisit(r *request) error {
 	if r.hasOwnConnection() {
 		connection = serve.OfConnection[visit.Connection](r.Exchange)
 	}
+	asked = connection.Place(asked)
 	from, err := t.findInVisit(r, asked, connection)
 	if err == nil {
 		err = r.CheckLostRelease(from.root, r.path)

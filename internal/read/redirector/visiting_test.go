@@ -232,6 +232,33 @@ func TestALostVersionIsRefusedHoweverOftenItIsTried(t *testing.T) {
 	})
 }
 
+func TestADnfThatPollsLeavesALostVersion(t *testing.T) {
+	const a, b = "a/repodata/repomd.xml", "b/repodata/repomd.xml"
+	simulate(t, func(s *site) {
+		kept := s.Head
+		s.start()
+		s.replace("lost", a, b)
+		s.wantBody("lost", "/"+a, dnf...)
+		s.wantBody("lost", "/"+b, dnf...)
+		s.Recover(kept)
+		s.replace("new", a, b)
+		settle()
+		s.wantBody("new", "/"+a, dnf...)
+		s.wantBody("new", "/"+b, dnf...)
+	})
+}
+
+func TestEveryAnswerOnAConnectionOfAptsNamesOneVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		machine := &door{url: s.url, site: &site{t: s.t, client: &http.Client{Transport: &http.Transport{DialContext: s.network.Dial}}}}
+		defer machine.site.client.CloseIdleConnections()
+		machine.wantBody("1", "/a/InRelease", as(1)...)
+		s.replace("2", "b/InRelease")
+		machine.wantBody("1", "/b/InRelease", as(1)...)
+	})
+}
+
 func TestMambaGetsNoShardedIndexWhereThereIsAPlainOne(t *testing.T) {
 	const shards = "/repodata_shards.msgpack.zst"
 	mamba := []string{"User-Agent", "mamba/2.9.0 libcurl/8.21.0"}

@@ -5,8 +5,9 @@ import "slices"
 // A Connection is one of apt's or pacman's, with no proxy between. It belongs to one command, so it keeps to that command's version
 // when the visit moves on a guess, or for another machine at the address. The zero value has been given nothing.
 type Connection struct {
-	version uint64
-	entries []string
+	version  uint64
+	entries  []string
+	overlaps bool
 }
 
 // Choose returns the version for a request, given the visit's.
@@ -20,9 +21,15 @@ func (c *Connection) Choose(r Request, visit Offer) uint64 {
 	return c.version
 }
 
+// Place returns a request with what its connection shows. Each answer to a client that asks in turn then names the same version.
+func (c *Connection) Place(r Request) Request {
+	r.Continues = !r.Overlaps && len(c.entries) > 0 && !slices.Contains(c.entries, r.Path) && !c.overlaps
+	return r
+}
+
 // Gave notes that a request has been answered.
 func (c *Connection) Gave(r Request) {
 	if r.Role == Entry && !r.Looks && len(c.entries) < maxReads && len(r.Path) <= maxPath {
-		c.entries = append(c.entries, r.Path)
+		c.entries, c.overlaps = append(c.entries, r.Path), r.Overlaps
 	}
 }

@@ -28,6 +28,8 @@ func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int)
 	begins, inTurn := t.Rounds.comeAgain(r, quiet, asks)
 	polls := begins && t.mayMove(quiet)
 	switch {
+	case r.Continues:
+		return stay
 	case t.isOverdue(asks, quiet):
 		return force
 	case t.standsFor(r):

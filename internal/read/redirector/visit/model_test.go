@@ -316,7 +316,7 @@ func (c *command) request(i int) {
 		c.end(i, 0)
 		return
 	}
-	r := Request{Path: s.path}.From(s.method, c.agent, s.kind, false)
+	r := c.connectionOf(s).Place(Request{Path: s.path}.From(s.method, c.agent, s.kind, false))
 	version, held := c.ask(r, s, c.offer(uint64(len(c.published))), c.now)
 	if !held {
 		c.answer(i, r, version)
@@ -333,13 +333,18 @@ func (c *command) request(i int) {
 	look(Moment)
 }
 
-func (c *command) answer(i int, r Request, version uint64) {
-	s := c.steps[i]
+func (c *command) connectionOf(s step) *Connection {
 	connection := new(Connection)
 	if !c.proxied && (c.tool.name == "apt" || strings.HasPrefix(c.tool.name, "pacman")) {
 		connection = cmp.Or(c.connections[s.connection], connection)
 		c.connections[s.connection] = connection
 	}
+	return connection
+}
+
+func (c *command) answer(i int, r Request, version uint64) {
+	s := c.steps[i]
+	connection := c.connectionOf(s)
 	version = connection.Choose(r, c.offer(version))
 	if !s.failed() {
 		connection.Gave(r)

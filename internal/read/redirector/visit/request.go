@@ -25,6 +25,8 @@ type Request struct {
 	Role Role
 	// Looks says that the client keeps nothing of the answer, as with HEAD.
 	Looks bool
+	// Continues says that the request is known to be in the middle of a command, so that it moves nothing.
+	Continues bool
 	// Overlaps says that the client may ask for several entry points at once. Any other asks for each in turn.
 	Overlaps bool
 	// Refetches says that one command may ask for any number of them again, as dnf 5 does once it has imported their keys.

@@ -112,6 +112,20 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 	return rest >= longest.Gap, inTurn
 }
 
+// beginAfresh reports whether the request of the last turn seems to begin a command, when its visit's version is gone. Less will do then,
+// since staying fails the command, and dnf gives up before it has asked for the rest.
+func (o Rounds) beginAfresh(r Request) bool {
+	name := nameOf(r.Path)
+	if len(o.since(name, 1)) != 1 {
+		return false
+	}
+	gap, round := o.Turns[len(o.Turns)-1].Gap, o.since(name, 2)
+	if name != o.First {
+		return gap >= Pause && len(o.since(name, otherRounds)) == otherRounds
+	}
+	return gap >= Moment && len(round) > 0 && (len(round) == 2 || !slices.ContainsFunc(round, func(t Turn) bool { return t.Failed }))
+}
+
 // isUnbroken reports whether some turns can only be those of one command, unless another followed it within a [Moment].
 func isUnbroken(round []Turn) bool {
 	for i, turn := range round {

@@ -67,7 +67,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 		v = Visit{Version: max(offer.Version, v.Version), Last: now}
 	}
 	changed := v.changed(r, offer)
-	if len(changed) == 0 {
+	if len(changed) == 0 && !r.Continues {
 		v = v.MovedTo(offer.Version)
 	}
 	if r.Looks {
@@ -161,12 +161,13 @@ func (v Visit) Proxied(bytes int64, now time.Time) Visit {
 }
 
 // Lost returns the visit once its version is found to be gone, after it has taken a request. That request gets the newest version
-// only if the client has been given nothing else, or has since been refused it. Otherwise the visit keeps the lost one, and the command fails.
+// only if the client has been given nothing else, or has since been refused it, or seems to have begun a new command.
+// Otherwise the visit keeps the lost one, and the command fails.
 func (v Visit) Lost(r Request, offer Offer, now time.Time) Visit {
 	v.Reads = slices.DeleteFunc(slices.Clone(v.Reads), func(read Read) bool {
 		return read.Path == r.Path || min(read.Quiet, v.Stale) > Linger || read.Role == File && r.Role == File
 	})
-	if len(v.Reads) == 0 {
+	if len(v.Reads) == 0 || v.Rounds.beginAfresh(r) {
 		return Visit{}.Ask(r, offer, now)
 	}
 	return v
