@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
@@ -30,4 +31,17 @@ func TestKnownAKeyThatACheckPrintsIsHidden(t *testing.T) {
 	s.sh(`cp "$SLIPWAY_KEY" printed; echo 2 >tree/conf; slipway publish tree --check "cat $PWD/printed" >said 2>&1`)
 	shown := s.sh(`grep -A1 'BEGIN.*PRIVATE KEY' printed | tail -1 >secret; test -s secret; if grep -qFf secret said; then echo shown; else echo hidden; fi`)
 	testbug.Known(t, "v5-20-key-in-variable-is-printed", unless(shown, "hidden"))
+}
+
+func TestKnownADryRunJudgesAnIndexThatIsAHardLinkInATar(t *testing.T) {
+	need(t, "tar")
+	s := newLoneSite(t, time.Hour)
+	const folder = "dists/stable/main/binary-amd64/"
+	s.write("tree/pool/a.deb", "a")
+	s.sh("slipway publish tree")
+	s.write("next/"+folder+"copy", "Package: b\nFilename: pool/b.deb\nSize: 1\n")
+	s.sh("cd next; ln %scopy %[1]sPackages; tar -cf ../next.tar %[1]scopy %[1]sPackages", folder)
+	s.wantExit(3, "pool/b.deb", "slipway publish --tar next.tar --base 1")
+	out := s.sh("slipway publish --tar next.tar --base 1 --dry-run >/dev/null 2>&1 || echo refused")
+	testbug.Known(t, "dry-run-passes-a-tars-hard-linked-index", unless(out, "refused"))
 }

@@ -903,7 +903,7 @@ Those that had no page above.
 | [A pledged mirror loses `/latest` at a restart](pledged-mirror-loses-latest-at-a-restart.md) | fixed |
 | [A power cut beside a full node stops publishing](power-cut-beside-a-full-node.md) | open |
 | [A publish fails when the lead goes to a node on 0.6.0](publish-fails-when-the-lead-goes-to-an-old-node.md) | fixed |
-| [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | open |
+| [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | partly fixed (1 read in 12 still fails, and so does one behind a queue of minutes) |
 | [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed |
 | [`recover` couldn't say that a stage under embargo had lost revisions](recover-cant-count-embargoed-revisions.md) | fixed |
 | [A removed node's disk keeps the online key](removed-nodes-disk-keeps-the-online-key.md) | fixed (unless the admin gives `--keep-online-key`) |
@@ -1048,7 +1048,9 @@ Those that had no page above.
 | [One `/at/` URL gave two versions](at-a-time-gives-two-versions.md) | fixed, but for a moment after a late commit |
 | [A malformed .slipwaypartial is blamed on .slipwayignore](bad-slipwaypartial-is-blamed-on-slipwayignore.md) | fixed |
 | [A mirror behind a balancer is told that its version was taken](balanced-mirror-is-told-its-version-was-taken.md) | fixed |
+| [A Berkeley DB file named Packages is refused](berkeley-db-named-packages-is-refused.md) | fixed |
 | [A boot with an old clock forgets the month's traffic](boot-with-an-old-clock-forgets-the-months-traffic.md) | fixed |
+| [A broken list lands if the tree has its copy](broken-list-lands-if-the-tree-has-its-copy.md) | fixed |
 | [A builder's next job lands a reverted package](builders-next-job-lands-a-reverted-package.md) | fixed |
 | [Builders starve once a stage is prepared](builders-starve-once-a-stage-is-prepared.md) | fixed |
 | [A cache fetches an old origin's checkpoint for ever](cache-fetches-an-old-origins-checkpoint-for-ever.md) | fixed |
@@ -1083,6 +1085,7 @@ Those that had no page above.
 | [Dropping a revoked key ends an embargo](dropping-a-revoked-key-ends-an-embargo.md) | fixed |
 | [Dropping an architecture is refused](dropping-an-architecture-is-refused.md) | fixed |
 | [A dry run compares every tag with the head](dry-run-compares-every-tag-with-the-head.md) | fixed |
+| [A dry run passes a tar's hard-linked index](dry-run-passes-a-tars-hard-linked-index.md) | open |
 | [A dry run with a new .slipwaypartial exits 6](dry-run-with-a-new-slipwaypartial-exits-6.md) | fixed |
 | [Each publish reads every repository](each-publish-reads-every-repository.md) | fixed |
 | [An embargo and an open stage both take a file](embargo-and-open-stage-both-take-a-file.md) | fixed |
@@ -1093,6 +1096,7 @@ Those that had no page above.
 | [An export dates an index back at its next change after a recovery](export-dates-an-index-back-after-its-next-change.md) | fixed |
 | [A failed reload is missing from `/status`](failed-reload-is-missing-from-status.md) | fixed |
 | [A failed `revoke` takes effect at a later recovery](failed-revoke-takes-effect-at-a-later-recovery.md) | fixed |
+| [An empty list's first package is refused if the pool is elsewhere](first-package-of-an-empty-list-is-refused-if-the-pool-is-elsewhere.md) | open |
 | [The first returned stage is too old to land](first-returned-stage-is-too-old-to-land.md) | fixed |
 | [A fix to a staged file makes the stage start over](fix-to-a-staged-file-makes-the-stage-start-over.md) | fixed |
 | [A flat repository beneath dists is refused](flat-repository-beneath-dists-is-refused.md) | fixed |
@@ -1138,6 +1142,7 @@ Those that had no page above.
 | [`/latest` sticks when a peer leaves, beside an origin that takes only GET](latest-sticks-when-a-peer-leaves-beside-a-get-only-origin.md) | fixed |
 | [A limit that a reload sets charges all past traffic](limit-set-by-a-reload-charges-all-past-traffic.md) | fixed |
 | [A list lands ahead of its whole pool](list-lands-ahead-of-its-whole-pool.md) | open |
+| [A list or Release that apt can't parse replaces a sound one](list-or-release-that-apt-cant-parse-replaces-a-sound-one.md) | fixed |
 | [A list with a wrong prefix replaces a working one](list-with-a-wrong-prefix-replaces-a-working-one.md) | fixed |
 | [A lone dnf is mixed beside a missing repository](lone-dnf-is-mixed-beside-a-missing-repository.md) | fixed |
 | [A lone dnf 5 stays on the old version](lone-dnf5-stays-on-the-old-version.md) | fixed |
@@ -1147,6 +1152,7 @@ Those that had no page above.
 | [Many copies at once pass the origin's memory](many-copies-at-once-pass-the-origins-memory.md) | fixed |
 | [Many jobs' keys stop every `revoke`](many-jobs-keys-stop-every-revoke.md) | fixed |
 | [Many rotations let left-behind nodes acknowledge](many-rotations-let-left-behind-nodes-acknowledge.md) | fixed |
+| [Many rpm databases hold up every publish after a restart](many-rpm-databases-hold-every-publish-after-a-restart.md) | fixed |
 | [Many takedowns at once pass the origin's memory](many-takedowns-at-once-pass-the-origins-memory.md) | fixed |
 | [`member remove` after a recovery shut a missed mirror out](member-remove-after-a-recovery-shuts-a-missed-mirror-out.md) | fixed |
 | [micromamba mixes a sharded channel](micromamba-mixes-a-sharded-channel.md) | fixed |
@@ -1266,6 +1272,7 @@ Those that had no page above.
 | [A symlink ahead of its folder rewrites a write-once path](symlink-ahead-of-its-folder-rewrites-a-write-once-path.md) | fixed |
 | [A chain of symlinks stalls other keys' publishes](symlink-chain-stalls-other-keys-publishes.md) | fixed |
 | [A symlink in a folder's place rewrites a write-once path](symlink-in-a-folders-place-rewrites-a-write-once-path.md) | fixed, but for a file that is put behind the link later |
+| [Symlinks above a list pass the origin's memory](symlinks-above-a-list-pass-the-origins-memory.md) | fixed |
 | [`sync_hours` fall back to UTC in silence](sync-hours-fall-back-to-utc-silently.md) | fixed |
 | [A tag makes a returned stage omit a deletion](tag-makes-a-returned-stage-omit-a-deletion.md) | fixed |
 | [Tags are fetched past the monthly limit](tags-are-fetched-past-the-monthly-limit.md) | fixed |
