@@ -14,7 +14,7 @@ State: fixed
 
 **Cost.** A tag that never fits is tried sooner at first. The wait still doubles.
 
-**Is this what the runner saw?** Probably, but that isn't proved: the verdict didn't come again in 12 runs before the fix (11 of the new code, 9 of those with seed 1, and one of 0.8.0).
+**Is this what the runner saw?** Probably, but that isn't proved: the verdict didn't come again in 14 runs without the fix (12 of the new code, 10 of those with seed 1, and 2 of 0.8.0), nor in one with it. The cores were overloaded, so all had stalls, and most ended before the fault below.
 
 - The three lines that were left (a 410 for a deleted tag, a 409 and a refused connection, at 95.5 s) look like the report's excerpt of failed reads, which ends at the first violation. Passing runs have such reads all the time.
 - The last audit gives each server 20 s for its tags. In the three least loaded runs it began at 75 to 80 s, so it would give up at 95 to 100 s.
