@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"testing"
 	"time"
 
@@ -39,9 +41,11 @@ func TestKnownADryRunJudgesAnIndexThatIsAHardLinkInATar(t *testing.T) {
 	const folder = "dists/stable/main/binary-amd64/"
 	s.write("tree/pool/a.deb", "a")
 	s.sh("slipway publish tree")
-	s.write("next/"+folder+"copy", "Package: b\nFilename: pool/b.deb\nSize: 1\n")
-	s.sh("cd next; ln %scopy %[1]sPackages; tar -cf ../next.tar %[1]scopy %[1]sPackages", folder)
+	const list = "Package: b\nFilename: pool/b.deb\nSize: 1\n"
+	byHash := fmt.Sprintf("%sby-hash/SHA256/%x", folder, sha256.Sum256([]byte(list)))
+	s.write("next/"+byHash, list)
+	s.sh("cd next; ln %s %sPackages; tar -cf ../next.tar %[1]s %[2]sPackages", byHash, folder)
+	out := s.sh("slipway publish --tar next.tar --base 1 --dry-run >/dev/null 2>&1 && echo passed || echo refused")
 	s.wantExit(3, "pool/b.deb", "slipway publish --tar next.tar --base 1")
-	out := s.sh("slipway publish --tar next.tar --base 1 --dry-run >/dev/null 2>&1 || echo refused")
 	testbug.Known(t, "dry-run-passes-a-tars-hard-linked-index", unless(out, "refused"))
 }

@@ -1078,6 +1078,7 @@ Those that had no page above.
 | [A delayed `stage open` undoes a close](delayed-stage-open-undoes-a-close.md) | fixed |
 | [Deleted packages lock registrars out](deleted-packages-lock-registrars-out.md) | fixed |
 | [A redirector's request outlives its client](direct-request-outlives-its-client.md) | fixed |
+| [A dnf that polls keeps a lost version](dnf-that-polls-keeps-a-lost-version.md) | fixed |
 | [dnf under mock gets two versions](dnf-under-mock-gets-two-versions.md) | fixed |
 | [dnf 4 installs from the origin while the mirrors are behind](dnf4-installs-from-the-origin-while-mirrors-are-behind.md) | fixed |
 | [dnf 5 is mixed while it asks about a key](dnf5-is-mixed-while-it-asks-about-a-key.md) | fixed |
@@ -1174,6 +1175,7 @@ Those that had no page above.
 | [An old origin refuses every new suite](old-origin-refuses-every-new-suite.md) | fixed |
 | [An old origin's checkpoint passes a cache's size](old-origins-checkpoint-passes-a-caches-size.md) | fixed |
 | [One --allow-missing excuses every later index](one-allow-missing-excuses-later-indexes.md) | fixed |
+| [One apt update names two versions](one-apt-update-names-two-versions.md) | fixed for apt with no proxy |
 | [One command under sudo empties the admin's notes](one-command-under-sudo-empties-the-admins-notes.md) | fixed |
 | [One key's index holds another key's file](one-keys-index-holds-anothers-file.md) | open |
 | [A one-node origin's old disk gives nothing back](one-node-origins-old-disk-gives-nothing-back.md) | fixed |
@@ -1275,6 +1277,7 @@ Those that had no page above.
 | [Symlinks above a list pass the origin's memory](symlinks-above-a-list-pass-the-origins-memory.md) | fixed |
 | [`sync_hours` fall back to UTC in silence](sync-hours-fall-back-to-utc-silently.md) | fixed |
 | [A tag makes a returned stage omit a deletion](tag-makes-a-returned-stage-omit-a-deletion.md) | fixed |
+| [A mirror waits long for a tagged version after a passing shortage](tag-waits-long-after-a-passing-shortage.md) | fixed |
 | [Tags are fetched past the monthly limit](tags-are-fetched-past-the-monthly-limit.md) | fixed |
 | [A take-out reads every revision](take-out-reads-every-revision.md) | open |
 | [A takedown that is run again erases a mended file that was staged anew](takedown-run-again-erases-a-restaged-mended-file.md) | fixed |

@@ -10,4 +10,4 @@ State: open
 
 **What was done.** Nothing yet, but the manual says so. The publish itself is still refused.
 
-**Test.** None.
+**Test.** `TestKnownADryRunJudgesAnIndexThatIsAHardLinkInATar`, expected to fail.
