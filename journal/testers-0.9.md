@@ -30,3 +30,8 @@ The lag is probably the round trip in which [witnesses](rebooted-mirrors.md) are
 
 **A flaky test.** `TestAnExportAfterAPowerCut` once read the earlier version's bytes. It mounted each cut from one file name. Another process's mount namespace had kept the last one mounted,
 so the kernel gave the same file system again. That repeats by hand with `unshare -m`. Each cut now has its own file.
+
+**A test that followed a design.** `TestAPublishWhoseLeaderPausesAsksItWhileItWaits` times the wait for a silent leader, with a change that can't come back after a recovery.
+An addition to a stage now can, and so took 2.6 s where the test demands 4 to 4.7. It sends a take-out instead, with the same limits. No second reader has checked that.
+
+**The outside check of the promises** ran four seeds after most fixes, with nothing tolerated. Two failed its rule for visits: a polling dnf kept a lost version, and one apt update named two versions. b5684432 mends both.

@@ -287,7 +287,7 @@ func TestAPublishThatBeginsWithNoLeaderAsksAboutTheLastDuringTheElection(t *test
 }
 
 // The leader takes connections, as a paused one does. So it has 4 s to tell of a recovery, from when it is asked.
-// An addition to a stage always waits for that, since it couldn't come back after a recovery.
+// A take-out from a stage always waits for that, since it couldn't come back after a recovery.
 func TestAPublishWhoseLeaderPausesAsksItWhileItWaits(t *testing.T) {
 	timeChangeAtPausedLeader(t, "s", 4*time.Second, 4700*time.Millisecond)
 }
@@ -320,7 +320,7 @@ func timeChangeAtPausedLeader(t *testing.T, stage string, least, most time.Durat
 		})
 		began := time.Now()
 		check(t, client.Upload(t.Context(), id, records))
-		testrepo.Must(client.Publish(t.Context(), request{ID: id, Stage: stage}, testcluster.Sequence(changes)))
+		testrepo.Must(client.Publish(t.Context(), request{ID: id, Stage: stage, Intent: &control.Intent{TakesOut: stage != ""}}, testcluster.Sequence(changes)))
 		if took := time.Since(began); took < least || took > most {
 			t.Errorf("it took %v", took)
 		}
