@@ -34,4 +34,4 @@ so the kernel gave the same file system again. That repeats by hand with `unshar
 **A test that followed a design.** `TestAPublishWhoseLeaderPausesAsksItWhileItWaits` times the wait for a silent leader, with a change that can't come back after a recovery.
 An addition to a stage now can, and so took 2.6 s where the test demands 4 to 4.7. It sends a take-out instead, with the same limits. No second reader has checked that.
 
-**The outside check of the promises** ran four seeds after most fixes, with nothing tolerated. Two failed its rule for visits: a polling dnf kept a lost version, and one apt update named two versions. b5684432 mends both.
+**The outside check of the promises** ran four seeds after most fixes, with nothing tolerated. Two failed its rule for visits: a polling dnf kept a lost version, and one apt update named two versions. b5684432 mends the first, and the second only for apt on one connection, so one seed [still fails](bugs/one-apt-update-names-two-versions.md).

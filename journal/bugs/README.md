@@ -1175,7 +1175,7 @@ Those that had no page above.
 | [An old origin refuses every new suite](old-origin-refuses-every-new-suite.md) | fixed |
 | [An old origin's checkpoint passes a cache's size](old-origins-checkpoint-passes-a-caches-size.md) | fixed |
 | [One --allow-missing excuses every later index](one-allow-missing-excuses-later-indexes.md) | fixed |
-| [One apt update names two versions](one-apt-update-names-two-versions.md) | fixed for apt with no proxy |
+| [One apt update names two versions](one-apt-update-names-two-versions.md) | fixed for apt with no proxy; open for other clients |
 | [One command under sudo empties the admin's notes](one-command-under-sudo-empties-the-admins-notes.md) | fixed |
 | [One key's index holds another key's file](one-keys-index-holds-anothers-file.md) | open |
 | [A one-node origin's old disk gives nothing back](one-node-origins-old-disk-gives-nothing-back.md) | fixed |
