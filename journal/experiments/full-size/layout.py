@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""layout.py HOST-PATTERN full|third|tiny|crowd: deal the Internet fleet out to numbered hosts.
+"""layout.py HOST-PATTERN full|third|overload|tiny|crowd: deal the Internet fleet out to numbered hosts.
 
 Writes hosts.txt (name, role, site, cores) and mirrors.txt. "full" has 600 mirrors on 256 hosts, "third" all of asia's fast
-mirrors and a quarter of the others, and "crowd" 2,000 mirrors on 25 hosts.
+mirrors and a quarter of the others, "overload" the same with 32 slow ones, and "crowd" 2,000 mirrors on 25 hosts.
 """
 import sys
 
@@ -23,6 +23,12 @@ classes = {
         ("gigabit", 2, 1000, 0, [(2, 4), (1, 2), (3, 6)]),
         ("hundred", 3, 100, 4, [(10, 30), (8, 24), (18, 54)]),
         ("ten", 2, 10, 0, [(1, 13), (1, 13), (3, 35)]),
+    ],
+    "overload": [
+        ("gigabit", 2, 1000, 5, [(14, 14), (10, 10), (24, 24)]),
+        ("gigabit", 2, 1000, 0, [(2, 4), (1, 2), (3, 6)]),
+        ("hundred", 3, 100, 4, [(10, 30), (8, 24), (18, 54)]),
+        ("ten", 2, 10, 0, [(1, 8), (1, 8), (2, 16)]),
     ],
     "tiny": [
         ("gigabit", 2, 1000, 5, [(2, 2), (2, 2), (2, 2)]),
