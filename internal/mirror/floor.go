@@ -38,6 +38,9 @@ type floor struct {
 	toldMore atomic.Pointer[chan struct{}]
 }
 
+// markFormat names its third number, since 0.7.0 wrote another in that place.
+const markFormat = "%d %d told=%d"
+
 // openFloor reads the mark of the copy of that repository in that folder.
 func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	f := &floor{log: log, asked: make(chan struct{})}
@@ -55,7 +58,7 @@ func openFloor(rootKey, data string, log *slog.Logger) *floor {
 	f.mark = filepath.Join(dir, fmt.Sprintf("mirror-%x.mark", key[:12]))
 	text, _ := os.ReadFile(f.mark) // there is none after a reboot
 	var version, possible, told uint64
-	read, _ := fmt.Sscan(string(text), &version, &possible, &told)
+	read, _ := fmt.Sscanf(string(text), markFormat, &version, &possible, &told)
 	if read == 0 {
 		return f
 	}
@@ -110,7 +113,7 @@ func (f *floor) save(version uint64) {
 
 func (f *floor) write(version, told uint64) {
 	if !f.unknown.Load() && f.mark != "" {
-		text := fmt.Append(nil, version, f.possible.Load(), max(told, f.told.Load()))
+		text := fmt.Appendf(nil, markFormat, version, f.possible.Load(), max(told, f.told.Load()))
 		if err := durable.WriteFile(f.mark, text, 0o600); err != nil {
 			f.warn(err)
 			_ = os.Remove(f.mark) // an old one would vouch for an old disk
