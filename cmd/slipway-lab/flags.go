@@ -37,6 +37,11 @@ func addScheduleFlags(cmd *cobra.Command) *lag.Schedule {
 	return s
 }
 
+func addStormFlags(cmd *cobra.Command, s *lag.Storm) {
+	cmd.Flags().IntVar(&s.Publishers, "storm", 0, "in place of the counted publishes, have this `many` publishers each add 20 kB files without pause")
+	cmd.Flags().DurationVar(&s.For, "storm-for", 30*time.Second, "how long they do so")
+}
+
 func addBinaryFlag(cmd *cobra.Command, binary *string) {
 	cmd.Flags().StringVar(binary, "binary", "slipway", "the slipway `program` to measure")
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/fleet"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/lag"
 )
 
 func init() { register(newFleetCommand) }
@@ -50,7 +51,13 @@ func newFleetCommand() *cobra.Command {
 	cores := flags.String("mirror-cores", "2", "each mirror's GOMAXPROCS")
 	flags.StringArrayVar(&o.MirrorEnv, "mirror-env", nil, "`NAME=VALUE` for each mirror's environment (repeatable)")
 	flags.IntVar(&o.MirrorNice, "mirror-nice", 0, "run the mirrors this much nicer than the clients and the origin, up to 19")
+	var storm lag.Storm
+	addStormFlags(cmd, &storm)
 	runOnSite(cmd, func(ctx context.Context, site *fleet.Site, report *fleet.Report) error {
+		site.Schedule.Storm = storm
+		if storm.Publishers > 0 && (site.Internet == nil || o.Strikes.Every > 0) {
+			return errors.New("--storm needs --internet, and can't go with --kill-every")
+		}
 		o.Strikes.Stall = *signal == "STOP"
 		if !o.Strikes.Stall && *signal != "KILL" {
 			return errors.New("--kill-signal must be KILL or STOP")

@@ -26,6 +26,7 @@ func newLagCommand() *cobra.Command {
 	repository := addRepositoryFlags(cmd)
 	addPackagesFlags(cmd, &repository.publisher.Packages)
 	schedule := addScheduleFlags(cmd)
+	addStormFlags(cmd, &schedule.Storm)
 	run := addWatchedFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return repository.use(cmd, run, func(r runningRepository) error {

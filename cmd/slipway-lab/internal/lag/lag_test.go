@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/sample"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
@@ -107,4 +109,46 @@ func TestOnlyRightBytesCount(t *testing.T) {
 	if len(script) > 0 || len(r.wrong) != 2 || !strings.Contains(r.wrong[0], "went back") || !strings.Contains(r.wrong[1], "wrong bytes") {
 		t.Errorf("%d answers were left, and these were wrong: %q", len(script), r.wrong)
 	}
+}
+
+// stormy acknowledges each publish in a second, and its one mirror switches 1.5 s after each even version.
+type stormy struct {
+	head  *atomic.Uint64
+	heads chan uint64
+}
+
+func (stormy) Prepare(context.Context, Publish) error { return nil }
+
+func (s stormy) Publish(context.Context, Publish) (uint64, error) {
+	time.Sleep(time.Second)
+	version := s.head.Add(1)
+	if version%2 == 0 {
+		time.AfterFunc(1500*time.Millisecond, func() { s.heads <- version })
+	}
+	return version, nil
+}
+
+func (s stormy) Follow(ctx context.Context, r *Record, mirror int) error {
+	for {
+		select {
+		case version := <-s.heads:
+			r.noteEvent(ctx, mirror, watch.Event{At: time.Now(), Version: version})
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func TestAStormCountsASkippedVersionAtTheNextSwitch(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		schedule := Schedule{Storm: Storm{Publishers: 2, For: 5 * time.Second}, Drain: time.Minute}
+		r := NewRecord(schedule, standin.State{Files: 1000, Bytes: 1e6, IndexSize: 1000}, []roster.Mirror{{Mbit: 100}})
+		if err := r.Run(t.Context(), stormy{new(atomic.Uint64), make(chan uint64)}, io.Discard); err != nil {
+			t.Fatal(err)
+		}
+		report := r.Report()
+		if want := (StormReport{Publishes: 10, PerSecond: 2, Half: 2.5, Ninety: 2.5, Last: 2.5}); *report.Storm != want || report.Groups[0].Max != 2.5 {
+			t.Errorf("got %v", report)
+		}
+	})
 }

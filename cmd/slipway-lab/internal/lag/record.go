@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 )
 
 // Publish is one entry of a schedule.
@@ -86,6 +87,9 @@ type Record struct {
 	outages map[int][]outage // by mirror
 	struck  map[int]bool     // by publish
 	wrong   []string
+	// switches has each mirror's events that wait for a storm to be over. It is nil until one begins.
+	switches  [][]watch.Event
+	stormOver bool
 }
 
 type outage struct{ from, to time.Time }

@@ -33,9 +33,9 @@ func (p *Progress) lag(publish int, due time.Time) sample.Seconds {
 }
 
 func (r *Record) sample(publish, mirror int) Sample {
-	due := r.Publishes[publish].Due
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	due := r.Publishes[publish].Due
 	s := Sample{Publish: publish - r.Schedule.Warmup + 1, Kind: r.Publishes[publish].Kind, Mirror: r.Mirrors[mirror],
 		Struck: r.struck[publish], Ack: r.Origin.lag(publish, due), Lag: r.Served[mirror].lag(publish, due)}
 	s.Down = slices.ContainsFunc(r.outages[mirror], func(o outage) bool {
@@ -61,6 +61,7 @@ type Report struct {
 	Acknowledged sample.Spread `json:"acknowledged"`
 	// Publishes has the headline mirrors' lag for each publish.
 	Publishes []PublishLag `json:"publishes"`
+	Storm     *StormReport `json:"storm,omitempty"`
 	// Worst has the headline mirrors with the longest lags, the worst first.
 	Worst   []Group  `json:"worst"`
 	Wrong   []string `json:"wrong"`
@@ -113,7 +114,8 @@ func (r Report) worst() []Group {
 func (r *Record) Report() Report {
 	report := Report{Wrong: r.wrong}
 	var acks []sample.Seconds
-	for _, p := range r.Counted() {
+	counted := r.Counted()
+	for _, p := range counted {
 		acks = append(acks, r.Origin.lag(p.Number, p.Due))
 		for mirror := range r.Mirrors {
 			report.Samples = append(report.Samples, r.sample(p.Number, mirror))
@@ -148,11 +150,14 @@ func (r *Record) Report() Report {
 	}
 	group("killed mirrors", func(s Sample) bool { return s.Down })
 
-	for _, p := range r.Counted() {
-		number := p.Number - r.Schedule.Warmup + 1
-		lags := report.Spread(func(s Sample) bool { return s.Headline() && s.Publish == number })
+	for i, p := range counted {
+		number := i + 1
+		lags := Report{Samples: report.Samples[i*len(r.Mirrors):][:len(r.Mirrors)]}.Spread(Sample.Headline)
 		report.Publishes = append(report.Publishes, PublishLag{Group: Group{fmt.Sprint("publish ", number), lags},
 			Due: p.Due, Version: p.Version, Acknowledged: r.Origin.lag(p.Number, p.Due)})
+	}
+	if storm := r.Schedule.Storm; storm.Publishers > 0 {
+		report.Storm = storm.report(report.Publishes)
 	}
 	report.Worst = report.worst()
 	return report
@@ -178,14 +183,19 @@ func (r Report) Err() error {
 
 func (r Report) String() string {
 	var rows []Group
-	for _, p := range r.Publishes {
-		rows = append(rows, Group{fmt.Sprintf("%s, acknowledged in %v", p.Name, p.Acknowledged), p.Spread})
+	var storm string
+	if r.Storm != nil {
+		storm = r.Storm.String()
+	} else {
+		for _, p := range r.Publishes {
+			rows = append(rows, Group{fmt.Sprintf("%s, acknowledged in %v", p.Name, p.Acknowledged), p.Spread})
+		}
 	}
 	for _, g := range r.Worst {
 		rows = append(rows, Group{"worst: " + g.Name, g.Spread})
 	}
 	rows = append(rows, Group{"acknowledged", r.Acknowledged})
-	return Table("lag", append(rows, r.Groups...))
+	return Table("lag", append(rows, r.Groups...)) + storm
 }
 
 // Table has a heading, and a row for each group.

@@ -24,6 +24,7 @@ type Schedule struct {
 	Drain time.Duration
 	// AwaitSlow makes the run wait for the slow classes too, within Drain.
 	AwaitSlow bool
+	Storm     Storm
 }
 
 // StandardInterval is the time between publishes in the headline measurement.
@@ -44,6 +45,9 @@ func (s Schedule) Plan(state standin.State) (publishes []Publish) {
 	if s.Warmup > 0 { // a long gap comes before the first counted publish too
 		due = due.Add(max(s.Interval-StandardInterval, 0))
 	}
+	if s.Storm.Publishers > 0 {
+		return append(publishes, Publish{Number: len(publishes), Change: standin.Change{Kind: standin.Storm, After: state}, Due: due})
+	}
 	for range s.Count {
 		add(s.Kind)
 		if s.Kind == standin.Large {
@@ -58,7 +62,8 @@ func (s Schedule) Plan(state standin.State) (publishes []Publish) {
 type Publisher interface {
 	// Prepare puts a change's files on the publisher's disk, ahead of time.
 	Prepare(ctx context.Context, p Publish) error
-	// Publish returns once the change is acknowledged. Calls come one at a time.
+	// Publish returns once the change is acknowledged. Calls come one at a time, except in a storm,
+	// whose publishes are not prepared, and have their publisher's number.
 	Publish(ctx context.Context, p Publish) (version uint64, err error)
 }
 
@@ -76,7 +81,11 @@ type Sideshow func(ctx context.Context, r *Record) error
 // for each publish. When it fails, the record holds what was measured until then.
 func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sideshows ...Sideshow) error {
 	const ahead = 2 // publishes that are prepared before their turn
-	for _, p := range r.Publishes[:min(ahead, len(r.Publishes))] {
+	planned := r.Publishes
+	if r.Schedule.Storm.Publishers > 0 {
+		planned = planned[:r.Schedule.Warmup]
+	}
+	for _, p := range planned[:min(ahead, len(planned))] {
 		if err := system.Prepare(ctx, p); err != nil {
 			return err
 		}
@@ -86,8 +95,8 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 	prepared := new(Progress)
 	prepared.Reach(ahead, time.Now())
 	prepare := func(ctx context.Context, _ *Record) error {
-		for n := ahead; n < len(r.Publishes) && r.Origin.Await(ctx, n-ahead+1); n++ {
-			if err := system.Prepare(ctx, r.Publishes[n]); err != nil {
+		for n := ahead; n < len(planned) && r.Origin.Await(ctx, n-ahead+1); n++ {
+			if err := system.Prepare(ctx, planned[n]); err != nil {
 				return err
 			}
 			prepared.Reach(n+1, time.Now())
@@ -96,14 +105,14 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 	}
 	described := new(Progress)
 	describe := func(ctx context.Context, _ *Record) error {
-		for n := 0; n < len(r.Publishes) && r.AwaitMirrors(ctx, n+1, false); n++ {
+		for n := 0; n < len(planned) && r.AwaitMirrors(ctx, n+1, false); n++ {
 			fmt.Fprintln(progress, r.describe(n))
 			described.Reach(n+1, time.Now())
 		}
 		return nil
 	}
 	return r.Conduct(ctx, system, append(sideshows, prepare, describe), func(ctx context.Context) error {
-		for n := range r.Publishes {
+		for n := range planned {
 			if !delay.For(ctx, time.Until(r.Publishes[n].Due)) || !prepared.Await(ctx, n+1) {
 				return nil
 			}
@@ -111,9 +120,14 @@ func (r *Record) Run(ctx context.Context, system System, progress io.Writer, sid
 				return err
 			}
 		}
+		if r.Schedule.Storm.Publishers > 0 && delay.For(ctx, time.Until(r.Began())) {
+			if err := r.storm(ctx, system); err != nil {
+				return err
+			}
+		}
 		ctx, cancel := context.WithTimeout(ctx, r.Schedule.Drain)
 		defer cancel()
-		described.Await(ctx, len(r.Publishes))
+		described.Await(ctx, len(planned))
 		r.AwaitMirrors(ctx, len(r.Publishes), r.Schedule.AwaitSlow)
 		return nil
 	})
@@ -149,7 +163,7 @@ func (r *Record) AwaitMirrors(ctx context.Context, count int, slowToo bool) bool
 
 // describe returns a line about a publish that the fast mirrors have all reached.
 func (r *Record) describe(n int) string {
-	p := r.Publishes[n]
+	p := r.known()[n]
 	var lags []sample.Seconds
 	for i := range r.Mirrors {
 		if s := r.sample(n, i); s.Headline() {

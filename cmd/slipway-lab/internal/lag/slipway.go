@@ -53,6 +53,11 @@ func (s *Slipway) Prepare(ctx context.Context, p Publish) error {
 
 // Publish runs the publish command, and again while its exit code says to.
 func (s *Slipway) Publish(ctx context.Context, p Publish) (version uint64, err error) {
+	if p.Kind == standin.Storm {
+		publisher := s.Publisher
+		publisher.State = filepath.Join(s.Dir, fmt.Sprint("publisher-", p.Number))
+		return publisher.Import(ctx, slices.Values(p.Payload))
+	}
 	args := []string{"publish", "--tar", s.tarPath(p), "--base", strconv.FormatUint(s.Head, 10), "--id", rand.Text()}
 	if p.Kind == standin.Release {
 		args = append(args, "--from-stage", s.Stage)

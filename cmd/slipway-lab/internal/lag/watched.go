@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/roster"
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/standin"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/watch"
 	"github.com/harborline/slipway/internal/base/delay"
 )
@@ -89,9 +90,12 @@ func (r *Record) noteEvent(ctx context.Context, mirror int, e watch.Event) {
 		r.Wrong(name + ": " + e.Wrong)
 		return
 	}
+	if r.noteSwitch(mirror, e) {
+		return
+	}
 	for n := range r.known() {
 		// A mirror may have a version before its publisher hears the number.
-		if r.known()[n].After != e.Tree || !r.Origin.Await(ctx, n+1) {
+		if r.known()[n].Kind == standin.Storm || r.known()[n].After != e.Tree || !r.Origin.Await(ctx, n+1) {
 			continue
 		}
 		if version := r.known()[n].Version; version != e.Version {

@@ -15,6 +15,9 @@ const (
 	Large   Kind = "large"   // 1 GB of them
 )
 
+// Storm adds one small file beside the stand-in tree, and leaves its state as it was.
+const Storm Kind = "storm"
+
 var kinds = []Kind{Small, Routine, Large}
 
 const packagesPerChange = 3
