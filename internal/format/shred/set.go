@@ -2,10 +2,10 @@ package shred
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/klauspost/reedsolomon"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborline/slipway/internal/base/fail"
@@ -39,15 +39,15 @@ func Encode(content []byte) (*Set, error) {
 	if len(content) == 0 {
 		return s, nil
 	}
-	err := s.eachGroup(func(coder reedsolomon.Encoder, group int) error {
-		var shards [][]byte
+	err := s.eachGroup(func(group int) error {
+		var rows []row
 		for i := group; i < s.Count(); i += s.Groups {
 			s.shreds[i] = s.newShred(i)
 			s.data[i] = s.shreds[i][s.dataAt():]
 			copy(s.data[i], content[min(i*s.dataSize, len(content)):])
-			shards = append(shards, s.data[i])
+			rows = append(rows, row{i / s.Groups, s.data[i]})
 		}
-		err := coder.Encode(shards)
+		err := derive(rows[:s.Needed], rows[s.Needed:])
 		for i := group; i < s.Count(); i += s.Groups {
 			s.leaves[i] = hashOf(s.data[i])
 		}
@@ -118,26 +118,24 @@ func (s *Set) reconstruct(all bool) (made [][]byte, leaves []hash, _ error) {
 	leaves = slices.Clone(s.leaves)
 	s.mu.Unlock()
 	made = make([][]byte, s.Count())
-	return made, leaves, s.eachGroup(func(coder reedsolomon.Encoder, group int) error {
-		var shards [][]byte
+	return made, leaves, s.eachGroup(func(group int) error {
+		var known, missing []row
 		for i := group; i < s.Count(); i += s.Groups {
-			switch {
+			switch number := i / s.Groups; {
 			case shreds[i] != nil:
-				shards = append(shards, shreds[i][s.dataAt():])
-			case all || len(shards) < s.Needed:
+				known = append(known, row{number, shreds[i][s.dataAt():]})
+			case all || number < s.Needed:
 				made[i] = s.newShred(i)
-				shards = append(shards, made[i][s.dataAt():s.dataAt()]) // the coder fills its capacity
-			default:
-				shards = append(shards, nil)
+				missing = append(missing, row{number, made[i][s.dataAt():]})
 			}
 		}
-		if !all {
-			return coder.ReconstructData(shards)
+		if len(known) < s.Needed {
+			return fmt.Errorf("a group has %d of the %d shreds that it needs", len(known), s.Needed)
 		}
-		err := coder.Reconstruct(shards)
-		for i := group; i < s.Count(); i += s.Groups {
-			if made[i] != nil {
-				leaves[i] = hashOf(made[i][s.dataAt():])
+		err := derive(known[:s.Needed], missing)
+		if all {
+			for _, r := range missing {
+				leaves[r.number*s.Groups+group] = hashOf(r.data)
 			}
 		}
 		return err
@@ -160,14 +158,10 @@ func (s *Set) keep(made [][]byte, proven bool) {
 }
 
 // eachGroup works on all groups side by side.
-func (l Layout) eachGroup(do func(coder reedsolomon.Encoder, group int) error) error {
-	coder, err := reedsolomon.New(l.Needed, l.parity, reedsolomon.WithCauchyMatrix(), reedsolomon.WithInversionCache(false), reedsolomon.WithMaxGoroutines(1))
-	if err != nil {
-		return err
-	}
+func (l Layout) eachGroup(do func(group int) error) error {
 	var groups errgroup.Group
 	for group := range l.Groups {
-		groups.Go(func() error { return do(coder, group) })
+		groups.Go(func() error { return do(group) })
 	}
 	return groups.Wait()
 }

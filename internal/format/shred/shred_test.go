@@ -7,11 +7,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/klauspost/reedsolomon"
+
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/trust"
 )
 
-func encoded(t *testing.T, size int) ([]byte, *Set) {
+func encoded(t testing.TB, size int) ([]byte, *Set) {
 	t.Helper()
 	content := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
@@ -23,7 +25,7 @@ func encoded(t *testing.T, size int) ([]byte, *Set) {
 }
 
 // leastOf returns a set with just enough of another's shreds, drawn at random.
-func leastOf(t *testing.T, whole *Set) *Set {
+func leastOf(t testing.TB, whole *Set) *Set {
 	t.Helper()
 	s := NewSet(whole.size, whole.Root())
 	counts := make([]int, s.Groups)
@@ -137,5 +139,38 @@ func TestGroupsFillAlikeHoweverFarEachSlotHasGot(t *testing.T) {
 	}
 	if needed := l.Groups * l.Needed; taken/trials > needed*102/100 {
 		t.Errorf("it takes %d shreds to fill every group, where %d could", taken/trials, needed)
+	}
+}
+
+// The library's Cauchy code is what the specification describes, and what 0.8.0 sends and expects.
+func TestParityIsThatOfTheCauchyCode(t *testing.T) {
+	for needed := 1; needed <= maxGroup; needed += 1 + needed/8 {
+		_, whole := encoded(t, (needed-1)*maxData+1)
+		coder, err := reedsolomon.New(whole.Needed, whole.parity, reedsolomon.WithCauchyMatrix())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if same, err := coder.Verify(whole.data); !same {
+			t.Fatalf("with %d data shreds it differs: %v", needed, err)
+		}
+		if err := leastOf(t, whole).Complete(); err != nil {
+			t.Fatalf("with %d data shreds: %v", needed, err)
+		}
+	}
+}
+
+func BenchmarkDecodingARoutineChange(b *testing.B) {
+	_, whole := encoded(b, 10e6)
+	for name, decode := range map[string]func(*Set) error{"leaf": (*Set).Decode, "relay": (*Set).Complete} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				s := leastOf(b, whole)
+				b.StartTimer()
+				if err := decode(s); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
