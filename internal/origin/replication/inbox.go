@@ -65,7 +65,7 @@ func (in *Inbox) receiveBatch(next func() (object.Record, error, bool)) error {
 		case record.Codec == object.Missing:
 			return nil
 		}
-		verified, err := record.Verify()
+		verified, err := record.VerifyToStore(nil)
 		if err != nil {
 			return err
 		}

@@ -51,7 +51,7 @@ func (b *Board) keepNodes(tree object.ID, records []object.Record) (kept []objec
 			continue
 		}
 		delete(reached, record.ID)
-		o, err := record.Verify()
+		o, err := record.VerifyToStore(nil)
 		if err != nil {
 			return kept, err
 		}

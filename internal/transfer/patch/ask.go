@@ -148,7 +148,7 @@ func (f *Follower) putTree(tree object.ID, records []object.Record) error {
 		if !ok {
 			continue
 		}
-		o, err := record.Verify()
+		o, err := record.VerifyToStore(nil)
 		if err != nil {
 			return err
 		}

@@ -84,8 +84,9 @@ func (a *arrival) unpack(ctx context.Context, fetched *atomic.Uint64) (err error
 	writer := a.receiver.store.NewWriter()
 	defer func() { err = errors.Join(err, writer.Flush()) }()
 	in := bufio.NewReaderSize(content, object.MaxHeaderSize)
-	buffer := object.BorrowBuffer()
+	buffer, plain := object.BorrowBuffer(), object.BorrowBuffer()
 	defer buffer.Return()
+	defer plain.Return()
 	for ctx.Err() == nil {
 		record, err := object.ReadRecordInto(in, buffer[:])
 		if errors.Is(err, io.EOF) {
@@ -96,7 +97,7 @@ func (a *arrival) unpack(ctx context.Context, fetched *atomic.Uint64) (err error
 		if a.receiver.hub.Void(a.bundle.Bundle) {
 			return errVoid
 		}
-		o, err := record.Verify()
+		o, err := record.VerifyToStore(plain[:])
 		if err == nil {
 			err = writer.Put(o)
 		}
