@@ -89,8 +89,10 @@ func (p panel) urls() []string { return slices.Sorted(maps.Keys(p.clients)) }
 
 // told returns the highest version that /latest may name, given the highest that each witness has been told of.
 func (p panel) told(knows map[string]uint64) uint64 {
-	return max(p.peers.told(knows), p.originTold(knows))
+	return max(p.peersTold(knows), p.originTold(knows))
 }
+
+func (p panel) peersTold(knows map[string]uint64) uint64 { return p.peers.told(knows) }
 
 func (p panel) originTold(knows map[string]uint64) (version uint64) {
 	for _, nodes := range p.origin {
@@ -110,6 +112,11 @@ func (p panel) bound(answers map[string]wire.Watermark, held uint64) (_ uint64, 
 	remembers := func(url string) bool { return answers[url].Version > 0 }
 	if !p.originHasQuorum(remembers) || (len(p.peers.urls) > 0 && !p.peers.hasQuorum(remembers)) {
 		return 0, false
+	}
+	for _, answer := range answers {
+		if answer.Rising { // so the mirror may have gone on, though others have heard of later versions than this one has
+			return 0, false
+		}
 	}
 	last := highestOf(answers)
 	return last.Version, last.IsFinal() && (last.Version == held || last.Version == held+1)

@@ -16,10 +16,6 @@ const (
 	reportTimeout = 10 * time.Second
 	// tellingTakes is how long readers of /latest wait for the witnesses to hear of a version. It allows for a detour.
 	tellingTakes = detourAfter + 2*time.Second
-	// An origin node hears from the whole fleet, so it is told of burstReports switches in a row, and of one for
-	// each burstEnds that passes. Beyond that it is told that the watermark is rising, and then nothing until it rests.
-	burstReports = 8
-	burstEnds    = 5 * time.Second
 )
 
 // A reporter brings watermarks to one witness, under one name of the disk.
@@ -38,17 +34,22 @@ func (w *witnesses) reporterTo(witness *wire.Client) *reporter {
 
 // run keeps the witness informed until ctx ends.
 func (r *reporter) run(ctx context.Context) {
-	pace := rate.NewLimiter(rate.Inf, burstReports)
-	if r.sources.isOrigin(r.witness.String()) {
-		pace = rate.NewLimiter(rate.Every(burstEnds), burstReports)
+	isOrigin := r.sources.isOrigin(r.witness.String())
+	every, standsBy := peerReportEvery, peerStandsBy
+	if isOrigin {
+		every, standsBy = burstEnds, originStandsBy
 	}
+	allowance := rate.NewLimiter(rate.Every(every), burstReports)
 	firstRetry := backoff{longest: burstEnds, last: detourAfter / 2} // a dead node costs each mirror several requests a try
 	retry := firstRetry
 	var report wire.Watermark
 	for ctx.Err() == nil {
 		version, raised := r.watermark()
 		if version != report.Version {
-			report = wire.Watermark{Version: version, Rising: !pace.Allow()}
+			needed := r.awaitTurn(ctx, allowance, standsBy)
+			version, raised = r.watermark()
+			// An origin node can't hear of each version from every mirror, so it is told once that they are rising.
+			report = wire.Watermark{Version: version, Rising: needed && isOrigin}
 		}
 		err := r.send(ctx, report)
 		if err == nil {
@@ -60,7 +61,7 @@ func (r *reporter) run(ctx context.Context) {
 		case err != nil:
 			awaitOrTimeout(ctx, raised, retry.next())
 		case report.Rising:
-			report = wire.Watermark{Version: r.awaitRest(ctx)}
+			report = wire.Watermark{Version: r.awaitRest(ctx, version)}
 		default:
 			awaitOrTimeout(ctx, raised, jitter(remindEvery))
 		}
@@ -72,6 +73,10 @@ func (r *reporter) send(ctx context.Context, report wire.Watermark) (err error) 
 	if !r.maySend(report) {
 		return nil
 	}
+	url, began := r.witness.String(), time.Now()
+	r.mu.Lock()
+	r.exchanges[url] = exchange{began, r.exchanges[url].took}
+	r.mu.Unlock()
 	if report == r.delivered { // a witness that misses a reminder merely knows nothing
 		err = r.tell(ctx, report)
 	} else {
@@ -80,13 +85,13 @@ func (r *reporter) send(ctx context.Context, report wire.Watermark) (err error) 
 	if err == nil {
 		r.delivered = report
 	}
-	url := r.witness.String()
 	answered := err == nil || isNoWitness(err) && r.sources.isOrigin(url) // a peer that is no witness is replaced
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.saved.ID != r.names[0] || (err != nil && context.Cause(ctx) == context.Canceled) { //nolint:errorlint // a deadline is the witness's failure
 		return err
 	}
+	r.exchanges[url] = exchange{took: time.Since(began)}
 	if _, failing := r.failingSince[url]; answered {
 		delete(r.failingSince, url)
 	} else if !failing {
@@ -135,16 +140,6 @@ func (r *reporter) checkName(ctx context.Context) {
 	if err == nil && highest.Version > r.version && r.saved.ID == r.names[0] && time.Since(r.renamedAt) > renameEvery {
 		r.shared, r.renamedAt = true, time.Now()
 		r.wake()
-	}
-}
-
-// awaitRest returns the watermark once it has stayed the same for burstEnds.
-func (w *witnesses) awaitRest(ctx context.Context) uint64 {
-	for {
-		version, raised := w.watermark()
-		if !awaitOrTimeout(ctx, raised, burstEnds) {
-			return version
-		}
 	}
 }
 

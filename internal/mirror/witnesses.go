@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"maps"
 	"math"
 	mathrand "math/rand/v2"
 	"slices"
@@ -54,6 +55,7 @@ type witnesses struct {
 	// when each began to fail, unless it has answered since.
 	knows        map[string]uint64
 	failingSince map[string]time.Time
+	exchanges    map[string]exchange
 	// shared says that another mirror reports under the disk's name.
 	shared    bool
 	renamedAt time.Time
@@ -75,6 +77,7 @@ func openWitnesses(m *Mirror) (*witnesses, error) {
 	w := &witnesses{
 		store: m.store, board: m.board, sources: m.sources, floor: m.floor, log: m.log, keyName: m.name, pseudonym: m.pseudonym,
 		news: make(chan struct{}, 1), raised: make(chan struct{}), knows: map[string]uint64{}, failingSince: map[string]time.Time{},
+		exchanges: map[string]exchange{},
 	}
 	w.listed = func() (urls []string) {
 		for _, relay := range m.otherRelays() {
@@ -169,6 +172,7 @@ func (w *witnesses) wake() {
 }
 
 // choosePeers returns the peers, without those that keep failing, and with any vacancies filled at random.
+// The relays in the mirror's plan come first: they are in its region, and /latest waits for a round trip to two.
 func (w *witnesses) choosePeers() (peers []string) {
 	if w.sources.fixed != nil {
 		return nil
@@ -187,13 +191,20 @@ func (w *witnesses) choosePeers() (peers []string) {
 	for _, relay := range w.sources.relays() {
 		candidates = append(candidates, relay.String())
 	}
-	mathrand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	for _, url := range slices.Concat(before, candidates) {
+	w.sources.mu.Lock()
+	near := w.sources.planned()
+	w.sources.mu.Unlock()
+	for _, url := range slices.Concat(before, shuffled(near), shuffled(candidates)) {
 		if len(peers) < peerWitnesses && !slices.Contains(peers, url) && !slices.Contains(dropped, url) {
 			peers = append(peers, url)
 		}
 	}
 	return peers
+}
+
+func shuffled(urls []string) []string {
+	mathrand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	return urls
 }
 
 // convene settles who is told, and under what name. It reports whether either has changed.
@@ -232,11 +243,8 @@ func (w *witnesses) convene() (_ panel, changed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.panel, w.shared = next, false
-	for url := range w.failingSince {
-		if next.clients[url] == nil {
-			delete(w.failingSince, url)
-		}
-	}
+	maps.DeleteFunc(w.failingSince, func(url string, _ time.Time) bool { return next.clients[url] == nil })
+	clear(w.exchanges)
 	return next, true
 }
 
