@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -64,6 +65,14 @@ func (x Exchange) IsSecure() bool { return x.reply.conn.IsSecure() }
 
 // HungUp reports whether the client has stopped sending, as one has that gave up while this server was frozen.
 func (x Exchange) HungUp() bool { return x.reply.conn != nil && x.reply.conn.HungUp() }
+
+// Arrived is [conns.Conn.Arrived].
+func (x Exchange) Arrived() time.Time {
+	if x.reply.conn == nil {
+		return time.Now()
+	}
+	return x.reply.conn.Arrived()
+}
 
 // OfConnection returns a value that lasts as long as a request's connection, which answers one request at a time.
 func OfConnection[T any](x Exchange) *T {

@@ -135,7 +135,10 @@ func Open(c Config) (_ *Redirector, err error) {
 	r.downloads = newDownloads(filepath.Join(dir, "downloads"), r.server.Registry, c.Logger)
 	status.server, status.offer, status.mirrors, status.group, status.history = r.server, r.offer, r.mirrors, r.group, r.history
 
-	files := &deliverer{server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(r.mirrors), httpsOnly: c.HTTPSOnly}
+	files := &deliverer{
+		server: r.server, mirrors: r.mirrors, visits: r.group, downloads: r.downloads, retries: newRetries(r.mirrors),
+		httpsOnly: c.HTTPSOnly, hasPeers: len(c.Peers) > 0,
+	}
 	tree := &treeHandler{server: r.server, manifests: r.manifests, paths: paths, offer: r.offer, group: r.group, history: r.history, files: files}
 	r.route(tree, newPinnedHandler(tree, r.cache.Reader()), status)
 	return r, nil

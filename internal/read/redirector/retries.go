@@ -19,7 +19,9 @@ const (
 	retryEvery  = 10 * time.Second
 	// A client that has been sent nowhere for absentAfter may have been using another redirector.
 	absentAfter = time.Second
-	// The tables have 64 and 24 bytes a slot. A newcomer takes the slot of whatever has the same hash.
+	// Behind a proxy, each of a run's first carefulRun packages waits for a probe. All of a long run's would slow its install.
+	carefulRun = 16
+	// The tables have 64 and 32 bytes a slot. A newcomer takes the slot of whatever has the same hash.
 	redirectSlots = 1 << 18
 	clientSlots   = 1 << 16
 )
@@ -37,9 +39,10 @@ type retries struct {
 }
 
 type clientSlot struct {
-	// key is the client that was last redirected, at a time.
+	// key is the client that was last redirected, at a time, and run counts its redirects since it was absent.
 	key peers.Key
 	at  time.Duration
+	run int
 	// paidUntil is when all the slot's retries will have been forgiven.
 	paidUntil time.Duration
 }
@@ -73,15 +76,21 @@ func (rs *retries) note(client peers.Key, path string, r redirect) {
 	defer rs.mu.Unlock()
 	rs.redirects[hash%redirectSlots] = redirectSlot{hash, r.holder.Number, r.holder.Version, r.sum, at}
 	slot := &rs.clients[client%clientSlots]
-	slot.key, slot.at = client, at
+	slot.key, slot.at, slot.run = client, at, slot.runOf(client, at)+1
 }
 
-// isNewcomer reports whether this is the first of a run of a client's packages here.
-func (rs *retries) isNewcomer(client peers.Key) bool {
+func (s *clientSlot) runOf(client peers.Key, now time.Duration) int {
+	if s.key != client || now-s.at > absentAfter {
+		return 0
+	}
+	return s.run
+}
+
+// run counts the packages for which a client has just been redirected here, one after another.
+func (rs *retries) run(client peers.Key) int {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
-	slot := &rs.clients[client%clientSlots]
-	return slot.key != client || time.Since(rs.began)-slot.at > absentAfter
+	return rs.clients[client%clientSlots].runOf(client, time.Since(rs.began))
 }
 
 // last returns where a client was lately sent for a path, if that server is still listed.

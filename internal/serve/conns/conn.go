@@ -105,6 +105,9 @@ func (c *Conn) UntilGone(r *http.Request) *http.Request {
 // Class returns that of the response under way.
 func (c *Conn) Class() uplink.Class { return c.flow.Class() }
 
+// Arrived returns when the request under way was read. Pipelined requests that were read together have the same time.
+func (c *Conn) Arrived() time.Time { return c.head.arrived }
+
 // HungUp is [uplink.Flow.HungUp].
 func (c *Conn) HungUp() bool { return c.flow.HungUp() }
 

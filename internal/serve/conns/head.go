@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -37,6 +38,8 @@ type headReader struct {
 	lineText bool  // this line has more than its ending
 	anyText  bool  // so has this head; empty lines may come before it
 	fields   bool  // this head's request line has ended
+	// lastRead is when the socket last gave bytes, and arrived when it gave the end of the last whole head.
+	lastRead, arrived time.Time
 
 	charged atomic.Int64 // to memory, and not yet released
 }
@@ -61,6 +64,7 @@ func (h *headReader) read(p []byte) (n int, err error) {
 		n = copy(p, h.unread)
 	} else {
 		n, err = h.socket.Read(p)
+		h.lastRead = time.Now()
 	}
 	passed, refused := h.pass(p[:n])
 	if refused != nil {
@@ -93,6 +97,7 @@ func (h *headReader) pass(data []byte) (int, error) {
 		h.cost = 0
 		h.anyText = false
 		h.fields = false
+		h.arrived = h.lastRead
 	}
 	return n, nil
 }

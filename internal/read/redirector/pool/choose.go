@@ -44,6 +44,8 @@ type Download struct {
 	Avoid  *Mirror
 	// Recency is how lately the mirror must have answered.
 	Recency Recency
+	// After makes [WithinRoundTrip] stricter: no probe that began before it will do.
+	After time.Time
 	// Unforgiving says that the client never tries an address again that has refused it.
 	Unforgiving bool
 	// MayCache says that one cache will do. The download is then counted towards its file's popularity.
@@ -82,9 +84,9 @@ func (h Holder) Link(path string) string {
 func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder) {
 	requested := time.Now()
 	s := search{Pool: p, Download: d, requested: requested, serial: p.Reader.KnownTakedowns().Serial}
-	recency, deadline := p.budget.grant(d.Recency, requested), requested.Add(chooseWithin)
+	want, deadline := need{p.budget.grant(d.Recency, requested), requested, d.After}, requested.Add(chooseWithin)
 	if d.MayCache {
-		if cache, found := s.chooseCache(ctx); found && cache.probes.alive(ctx, cache.Version, recency, requested) && cache.samples.admit(cache, d) {
+		if cache, found := s.chooseCache(ctx); found && cache.probes.alive(ctx, cache.Version, want) && cache.samples.admit(cache, d) {
 			return []Holder{cache}
 		}
 	}
@@ -95,7 +97,7 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 			continue
 		}
 		tried = append(tried, m)
-		if h := (Holder{m, version}); m.probes.alive(ctx, version, recency, requested) && m.samples.admit(h, d) {
+		if h := (Holder{m, version}); m.probes.alive(ctx, version, want) && m.samples.admit(h, d) {
 			holders = append(holders, h)
 		}
 		if len(holders) == n || time.Now().After(deadline) || ctx.Err() != nil {

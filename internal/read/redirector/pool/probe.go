@@ -59,8 +59,8 @@ func (p *prober) reset(roundTrip time.Duration) {
 }
 
 // alive reports whether the mirror has answered for a version lately enough for a request. It waits for a probe if it must.
-func (p *prober) alive(ctx context.Context, version uint64, want Recency, requested time.Time) bool {
-	proven, pending, overdue := p.check(version, want, requested)
+func (p *prober) alive(ctx context.Context, version uint64, want need) bool {
+	proven, pending, overdue := p.check(version, want)
 	if proven || pending == nil {
 		return proven
 	}
@@ -78,7 +78,7 @@ func (p *prober) alive(ctx context.Context, version uint64, want Recency, reques
 }
 
 // check begins a probe if one is due. Unless the last answer will do, it returns any probe that is worth waiting for.
-func (p *prober) check(version uint64, want Recency, requested time.Time) (proven bool, pending *probe, overdue time.Time) {
+func (p *prober) check(version uint64, want need) (proven bool, pending *probe, overdue time.Time) {
 	gap := max(leastGap, time.Duration(len(p.mirror.pool.members.Load().all))*time.Second/probesASecond)
 	now := time.Now()
 	p.mu.Lock()
@@ -88,18 +88,21 @@ func (p *prober) check(version uint64, want Recency, requested time.Time) (prove
 		return false, nil, overdue
 	}
 	var since time.Time // no probe that began earlier will do
-	switch want {
+	switch want.Recency {
 	case AfterRequest:
-		since = requested
+		since = want.requested
 	case WithinRoundTrip:
-		since, gap = requested.Add(-2*p.quickest), max(gap, p.quickest)
+		since, gap = want.requested.Add(-2*p.quickest), max(gap, p.quickest)
+		if want.after.After(since) {
+			since = want.after
+		}
 	}
 	age := now.Sub(known.heard)
 	proven = age <= 2*gap && !known.asked.Before(since)
 	switch {
 	case known.pending == nil:
 		// The next answer is asked for in time to come before this one is too old.
-		if !proven || age > max(gap, 2*gap-2*p.roundTrip-leastGap) || want == WithinRoundTrip {
+		if !proven || age > max(gap, 2*gap-2*p.roundTrip-leastGap) || want.Recency == WithinRoundTrip {
 			p.begin(version, known, now)
 		}
 	case proven:

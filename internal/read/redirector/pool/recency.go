@@ -19,6 +19,12 @@ const (
 	recencies
 )
 
+// A need is the [Recency] that a request has been granted, and the times that it counts from.
+type need struct {
+	Recency
+	requested, after time.Time
+}
+
 // Each stricter [Recency] is granted while it is wanted no more than strictASecond times, or strictBurst at once.
 const (
 	strictASecond = 1000
