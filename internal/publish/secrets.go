@@ -99,6 +99,8 @@ type searcher struct {
 	archive bool
 	cleared int   // how many of the buffered bytes may be given
 	end     error // what follows them, if that is known
+	// aside, unless nil, checks the windows after the first, which are then given at once. It is for bytes that nobody uploads.
+	aside *aside
 }
 
 func newSearcher(path string, source io.Reader) *searcher {
@@ -130,21 +132,26 @@ func (s *searcher) window() ([]byte, error) {
 }
 
 func (s *searcher) find(text []byte) string {
-	if secret := credential.FindSecret(text); secret != "" {
+	switch {
+	case s.begun && s.aside != nil:
+		return s.aside.search(text, s.archive)
+	case s.begun:
+		return findInWindow(text, s.archive)
+	}
+	s.begun, s.archive = true, isArchive(text)
+	c, compressed := decompress.CodecOf(text)
+	if compressed && !isFast(c) {
+		return cmp.Or(credential.FindSecret(text), findPackedSecret(text[:min(len(text), tinyArchive)]))
+	}
+	return findInWindow(text, compressed || s.archive)
+}
+
+// findInWindow searches some text and, if it may have any, the start of each compressed stream in it.
+func findInWindow(text []byte, hasStreams bool) string {
+	if secret := credential.FindSecret(text); secret != "" || !hasStreams {
 		return secret
 	}
-	if !s.begun {
-		s.begun, s.archive = true, isArchive(text)
-		if c, compressed := decompress.CodecOf(text); compressed && isFast(c) {
-			return findPackedSecret(text)
-		} else if compressed {
-			return findPackedSecret(text[:min(len(text), tinyArchive)])
-		}
-	}
-	if s.archive {
-		return findPackedSecret(text)
-	}
-	return ""
+	return findPackedSecret(text)
 }
 
 func (s *searcher) Read(p []byte) (int, error) {

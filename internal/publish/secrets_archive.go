@@ -2,7 +2,6 @@ package publish
 
 import (
 	"bytes"
-	"compress/bzip2"
 	"io"
 	"slices"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/base/decompress/bzip2"
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
 

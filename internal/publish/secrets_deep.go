@@ -100,10 +100,15 @@ func (s *deepSearch) searchStreams(file io.Reader, levels int) error {
 func (s *deepSearch) searchPlain(plain io.Reader, levels int) error {
 	searched := newSearcher(s.path, plain)
 	defer searched.close()
-	if err := s.searchStreams(searched, levels); err != nil {
-		return err
+	searched.aside = newAside()
+	err := s.searchStreams(searched, levels)
+	if err == nil {
+		_, err = io.Copy(io.Discard, searched)
 	}
-	if _, err := io.Copy(io.Discard, searched); errors.Is(err, workcopy.ErrSecret) {
+	if secret := searched.aside.finish(); secret != "" {
+		return refuseSecret(s.path, secret)
+	}
+	if errors.Is(err, workcopy.ErrSecret) {
 		return err
 	}
 	return nil
@@ -139,7 +144,7 @@ func (s *deepSearch) open(in *bufio.Reader, level int) (_ io.Reader, err error) 
 	case c.Name == "zstd":
 		return s.openZstd(in, start, level)
 	case c.Name == "xz":
-		return xz.NewReader(in, s.reserve), nil
+		return xz.NewUncheckedReader(in, s.reserve), nil
 	case compressed:
 		return c.Open(in)
 	}

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -104,5 +105,26 @@ func TestASecretAfterAnXZThatIsCutAnywhereIsRefused(t *testing.T) {
 		if err := search("!<arch>\n" + stream[:cut] + member); !errors.Is(err, workcopy.ErrSecret) {
 			t.Errorf("after %d of %d bytes: got %v", cut, len(stream), err)
 		}
+	}
+}
+
+func TestASecretInAnyWindowOfAStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	text, key := hex.EncodeToString([]byte(randomText(1, 2*searchWindow))), repeatedKey(t)
+	for at := searchWindow; at <= len(text); at += searchWindow / 2 {
+		if err := search(compress(t, "zstd", text[:at]+key+text[at:])); !errors.Is(err, workcopy.ErrSecret) {
+			t.Errorf("at %d: got %v", at, err)
+		}
+	}
+}
+
+func TestASecretAfterAnXZBlockWithAWrongChecksumIsRefused(t *testing.T) {
+	t.Parallel()
+	first := hex.EncodeToString([]byte(randomText(1, 2*tinyArchive)))
+	file := compressXZ(t, xz.WriterConfig{BlockSize: int64(len(first)), CheckSum: xz.SHA256}, first+repeatedKey(t))
+	sum := sha256.Sum256([]byte(first))
+	before, after, found := strings.Cut(file, string(sum[:]))
+	if err := search(before + strings.Repeat("x", len(sum)) + after); !found || !errors.Is(err, workcopy.ErrSecret) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -3,11 +3,12 @@ package decompress
 
 import (
 	"bytes"
-	"compress/bzip2"
 	"io"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/harborline/slipway/internal/base/decompress/bzip2"
 )
 
 // maxWindow is the most that the zstd command decodes without being told to.
@@ -16,7 +17,7 @@ const maxWindow = 128 << 20
 // How each format's streams begin.
 const (
 	GzipMagic  = "\x1f\x8b\x08"
-	Bzip2Magic = "BZh"
+	Bzip2Magic = bzip2.Magic
 	XzMagic    = "\xfd7zXZ\x00"
 	ZstdMagic  = "\x28\xb5\x2f\xfd"
 )
@@ -33,7 +34,7 @@ type Codec struct {
 
 var codecs = []Codec{
 	{"gzip", ".gz", GzipMagic, func(r io.Reader) (io.Reader, error) { return gzip.NewReader(r) }, gzip.ErrHeader},
-	{"bzip2", ".bz2", Bzip2Magic, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.StructuralError("bad magic value in continuation file")},
+	{"bzip2", ".bz2", Bzip2Magic, func(r io.Reader) (io.Reader, error) { return bzip2.NewReader(r), nil }, bzip2.ErrNoStream},
 	{"xz", ".xz", XzMagic, nil, nil},
 	{"zstd", ".zst", ZstdMagic, openZstd, zstd.ErrMagicMismatch},
 	{"zstd", ".zst", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame

@@ -14,6 +14,7 @@ import (
 	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborline/slipway/internal/base/decompress"
+	"github.com/harborline/slipway/internal/base/decompress/bzip2"
 	"github.com/harborline/slipway/internal/format/delta/xz"
 )
 
@@ -58,7 +59,6 @@ var unreadMagics = []string{"LZIP", "\x89LZO", "LRZI", "\x1f\x9d", "\x02\x21\x4c
 
 // What the decoders take whose memory is fixed.
 const (
-	bzip2Memory  = 5 << 20
 	lz4Memory    = 4 * lz4MaxBlock
 	zchunkMemory = 3*maxZchunkWindow + zstdBuffers
 )
@@ -121,7 +121,7 @@ func (p *Plain) decoder(raw *bufio.Reader, start string) (io.Reader, error) {
 		return codec.Open(&zstdFrames{in: raw, window: *memory})
 	case ".bz2":
 		p.ends = append(p.ends, codec.NoStream)
-		_ = memory.need(bzip2Memory) // each read looks at the meter first
+		_ = memory.need(bzip2.Memory) // each read looks at the meter first
 		return codec.Open(raw)
 	case ".lz4":
 		return &lz4Reader{in: raw}, memory.need(lz4Memory)

@@ -34,6 +34,7 @@ type plainReader struct {
 	unpacker
 	maxDictionary int
 	reserve       func(bytes int) error
+	unchecked     bool
 	hash          hash.Hash   // of the block so far, or nil
 	unfilters     []*unfilter // of the block, in the order in which they apply
 	// ready is what is left of the last block's text, and then of the last chunk's.
@@ -48,6 +49,17 @@ func NewReader(file io.Reader, reserve func(bytes int) error) io.Reader {
 
 // NewReaderUpTo is [NewReader] with another limit on how far back a file may refer.
 func NewReaderUpTo(file io.Reader, maxDictionary int, reserve func(bytes int) error) io.Reader {
+	return newPlainReader(file, maxDictionary, reserve)
+}
+
+// NewUncheckedReader is [NewReader] for those who want even a damaged file's text. It spares the checksums' time.
+func NewUncheckedReader(file io.Reader, reserve func(bytes int) error) io.Reader {
+	r := newPlainReader(file, MaxDictionary, reserve)
+	r.unchecked = true
+	return r
+}
+
+func newPlainReader(file io.Reader, maxDictionary int, reserve func(bytes int) error) *plainReader {
 	r := &plainReader{container: newContainer(file), maxDictionary: maxDictionary, reserve: reserve}
 	r.textOnly = true
 	return r
@@ -92,7 +104,10 @@ func (r *plainReader) readChunk() error {
 }
 
 func (r *plainReader) beginText() error {
-	r.hash, r.unfilters = newHash(r.checkKind), nil
+	r.hash, r.unfilters = nil, nil
+	if !r.unchecked {
+		r.hash = newHash(r.checkKind)
+	}
 	for _, f := range slices.Backward(r.filters) {
 		u, err := newUnfilter(f)
 		if err != nil {
