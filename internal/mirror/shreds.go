@@ -21,6 +21,9 @@ func (m *Mirror) takeShreds(ctx context.Context) {
 		for _, node := range m.nodeChecks.answering(m.sources.origins()) {
 			position.Nodes = append(position.Nodes, node.String())
 		}
+		for _, node := range m.sources.origins() {
+			position.Members = append(position.Members, node.String())
+		}
 		position.Absent = absent
 		return position.Feeders()
 	})

@@ -111,6 +111,8 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	var duties, opening sync.WaitGroup
 	defer duties.Wait()
 	elected := time.Now()
+	l.replica.bundles.Hub.SetLeading(true)
+	defer l.replica.bundles.Hub.SetLeading(false)
 	duties.Go(func() { l.gateway.keepCorrectingDates(ctx, elected) })
 	// Each of these may take some round trips, and the first publish needs them all.
 	duties.Go(func() { l.replicator.RunBulk(ctx) })

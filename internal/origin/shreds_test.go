@@ -273,3 +273,27 @@ func TestNothingIsPushedOfADryRunOrAStage(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheLeaderSendsTheLeaderSlotsUnasked(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		taps := map[*testcluster.Node]*tap{}
+		for _, n := range c.Nodes {
+			taps[n] = newTap(t, c, n, wire.Subscription{ID: 1, LeaderSlots: shred.AllSlots})
+		}
+		for _, content := range []string{"under the first leader", "under the next"} {
+			time.Sleep(5 * time.Second)
+			version := c.Publish(files{"f": content})
+			time.Sleep(time.Second)
+			leader := c.Leader()
+			for n, p := range taps {
+				if note, records := p.last(); note.Version != version || slices.Contains(records, content) != (n == leader) {
+					t.Errorf("%s, a node whose leading is %v told of version %d and sent %q", content, n == leader, note.Version, records)
+				}
+			}
+			heal := c.Isolate(leader)
+			time.Sleep(5 * time.Second)
+			heal()
+		}
+	})
+}

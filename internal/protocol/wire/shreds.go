@@ -36,6 +36,8 @@ type Subscription struct {
 	Slots shred.Slots
 	// Rate, unless zero, is the most for the lanes to send together.
 	Rate units.Rate
+	// LeaderSlots are sent unasked too, by the node that leads the origin. Release 0.8.0 ignores them.
+	LeaderSlots shred.Slots
 }
 
 // ParseSubscription reads a Subscription from a lane's query.
@@ -44,7 +46,8 @@ func ParseSubscription(q url.Values) (Subscription, error) {
 	after, errAfter := ParseNumber(q, "after")
 	slots, errSlots := ParseNumber(q, "slots")
 	rate, errRate := ParseNumber(q, "rate")
-	return Subscription{id, after, shred.Slots(slots), units.Rate(rate)}, errors.Join(errID, errAfter, errSlots, errRate)
+	leaderSlots, errLeader := ParseNumber(q, "leader-slots")
+	return Subscription{id, after, shred.Slots(slots), units.Rate(rate), shred.Slots(leaderSlots)}, errors.Join(errID, errAfter, errSlots, errRate, errLeader)
 }
 
 // A FrameKind says what a frame in a lane holds. A frame is its kind, its length in two bytes, and that many bytes.
@@ -70,6 +73,9 @@ func AppendFrame(dst []byte, kind FrameKind, body []byte) []byte {
 // Shreds opens a lane, and calls each with its frames until ctx ends or it breaks. A frame's body is the caller's to keep.
 func (c *Client) Shreds(ctx context.Context, s Subscription, each func(kind FrameKind, body []byte) error) error {
 	query := url.Values{"id": {decimal(s.ID)}, "after": {decimal(s.After)}, "slots": {decimal(uint64(s.Slots))}, "rate": {decimal(uint64(s.Rate))}}
+	if s.LeaderSlots != 0 {
+		query.Set("leader-slots", decimal(uint64(s.LeaderSlots)))
+	}
 	return c.do(ctx, request{path: PathShreds, query: query, silence: PushEvery, versioned: true, once: true}, func(body io.Reader) error {
 		r := bufio.NewReaderSize(body, 16) // a frame's body goes straight to its own memory
 		for {

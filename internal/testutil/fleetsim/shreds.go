@@ -70,6 +70,9 @@ func (m *mirror) feeders(absent map[string]bool) []demand.Feeder {
 	for _, node := range m.answeringNodes() {
 		p.Nodes = append(p.Nodes, node.url)
 	}
+	for _, node := range m.origins {
+		p.Members = append(p.Members, node.url)
+	}
 	for _, source := range m.scheduler.Ranked(m.now()) {
 		p.Distances[source.Name] = source.Distance()
 	}
@@ -91,8 +94,9 @@ func (m *mirror) subscribe(b *bundle, feeders []demand.Feeder) {
 			m.connections--
 			s.lanes, m.lanes = append(s.lanes, &lane{connection: c}), append(m.lanes, c)
 		}
+		leads := slices.Index(m.origins, s.source) == slices.IndexFunc(m.origins, func(node *host) bool { return !node.gone() })
 		for index := range s.wanted {
-			s.wanted[index] = b.In(feeder.Slots, index)
+			s.wanted[index] = (leads || !feeder.IfLeading) && b.In(feeder.Slots, index)
 		}
 		b.stocks[s.source].subscriptions = append(b.stocks[s.source].subscriptions, s)
 	}

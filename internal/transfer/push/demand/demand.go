@@ -92,8 +92,9 @@ type Demand struct {
 	short   int   // groups that lack any
 	// allowance is how much more the origin may take from relays.
 	allowance    int
-	bytes        int // of new shreds
-	passed       int // see [Demand.Passed]
+	shareGiven   bool // see [Demand.giveShare]
+	bytes        int  // of new shreds
+	passed       int  // see [Demand.Passed]
 	starvedUntil time.Time
 	rescuedAt    time.Time
 	lastNew      time.Time
@@ -150,6 +151,9 @@ func (d *Demand) Got(feeder, index int, isNew bool, now time.Time) {
 	if f.Shreds++; f.Shreds == 1 {
 		f.First = now
 	}
+	if f.IfLeading {
+		d.giveShare(feeder, now)
+	}
 	f.unanswered = false
 	f.Heard, f.recent, f.Last = true, f.recent*faded(now.Sub(f.Last))+1, now
 	if !isNew {
@@ -179,7 +183,7 @@ func (d *Demand) Rebalance(feeder int, now time.Time) (more []int) {
 	if more, f.unasked = f.unasked, nil; len(more) > 0 {
 		return more
 	}
-	if !f.Heard || (f.Origin && (d.starved(now) || d.crawlsFrom > 0)) || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
+	if !f.Heard || (f.IfLeading && !d.shareGiven) || (f.Origin && (d.starved(now) || d.crawlsFrom > 0)) || (f.Standby && d.calledAt == 0) || f.owed > 2*f.Lanes || f.unanswered || (f.owed > 0 && f.Last.Before(f.busySince)) {
 		return nil
 	}
 	// What comes before an answer could, or in the first half of the time that is left, is on its way already.

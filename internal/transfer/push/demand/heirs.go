@@ -20,10 +20,10 @@ func (f *debtor) progress() float64 { return float64(f.Shreds) / float64(max(f.s
 func (d *Demand) bestProgress() float64 {
 	var relays, origin float64
 	for _, f := range d.feeders {
-		if f.Origin {
-			origin = max(origin, f.progress())
-		} else {
+		if !f.Origin {
 			relays = max(relays, f.progress())
+		} else if f.share > 0 {
+			origin = max(origin, f.progress())
 		}
 	}
 	if lagFactor*relays < origin {

@@ -47,6 +47,7 @@ func (d *Demand) Review(link units.Rate, now time.Time) (stalled bool) {
 		d.starvedUntil = later(d.starvedUntil, now.Add(min(starvedFactor*late, longestStarved)))
 	}
 	d.samples = append(d.samples, sample{now, d.bytes})
+	d.askForShare(now)
 	if d.crawlsFrom > 0 {
 		return d.reviewCrawl()
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/origin/fleet"
-	"github.com/harborline/slipway/internal/transfer/schedule"
 )
 
 const (
@@ -20,6 +19,9 @@ const (
 	// originRate is the pace for one group of holders. Three groups then fit in the origin's link,
 	// where all of their lanes at once would overrun its queue.
 	originRate = 40e6
+	// remoteRate is that from a node in another region. It keeps mirrors on 100 Mbit/s busy until their own region's node has
+	// the bundle, and leaves most of the leader's link to its followers.
+	remoteRate = 20e6
 	// guessedDistance stands in for a round trip that has not been measured.
 	guessedDistance = 30 * time.Millisecond
 	// A mirror with under enoughFeeders has lanes at its standby relays too.
@@ -42,6 +44,8 @@ type Feeder struct {
 	Holder uint64
 	// Origin says that it is an origin node, which all regions share.
 	Origin bool
+	// IfLeading says that it sends its slots unasked only while it leads the origin. See spread.go.
+	IfLeading bool
 	// Standby says that it has no slots, and is given work only if the others leave the link idle.
 	Standby bool
 	// Absent says that it will send nothing. It owes only the slots that no other has.
@@ -51,15 +55,17 @@ type Feeder struct {
 // Suits reports whether lanes that were opened to f will do for another. Measures waver, and lanes cost handshakes.
 func (f Feeder) Suits(other Feeder) bool {
 	near := func(a, b float64) bool { return a <= 1.5*b && b <= 1.5*a }
-	return f.URL == other.URL && f.Slots == other.Slots && f.Holder == other.Holder &&
+	return f.URL == other.URL && f.Slots == other.Slots && f.Holder == other.Holder && f.IfLeading == other.IfLeading &&
 		near(float64(f.Lanes), float64(other.Lanes)) && near(float64(f.Rate), float64(other.Rate))
 }
 
 // A Position is what a mirror knows of its place in the fleet.
 type Position struct {
 	Plan fleet.Plan
-	// Nodes are the URLs of the origin's that answer. A holder uses the nearest of them that push.
+	// Nodes are the URLs of the origin's that answer.
 	Nodes []string
+	// Members are those of all its nodes. The nearest sets which are remote, so that its loss changes no lanes at the others.
+	Members []string
 	// Distances has the round trips to servers, where they are known.
 	Distances map[string]time.Duration
 	// Absent has the servers that can't be reached, push nothing or have lied.
@@ -111,29 +117,25 @@ func (p Position) Feeders() (feeders []Feeder) {
 }
 
 func (p Position) originFeeders(own shred.Slots) (feeders []Feeder) {
-	nodes := p.nearNodes()
+	if slices.ContainsFunc(p.Nodes, p.isRemote) {
+		return p.spreadFeeders(own)
+	}
 	var parties []party
-	for _, url := range nodes {
+	for _, url := range p.Nodes {
 		parties = append(parties, party{weight: 1, absent: p.Absent[url]})
 	}
 	for i, slots := range divideAmong(own, parties) {
-		rate := originRate * max(fraction(slots), 1.0/64)
-		feeder := p.feeder(nodes[i], slots, rate, maxOriginLanes)
-		feeder.Origin, feeder.Holder, feeder.Rate = true, p.Plan.Self.Seed, units.Rate(rate)
-		feeders = append(feeders, feeder)
+		feeders = append(feeders, p.originFeeder(p.Nodes[i], slots, originRate))
 	}
 	return feeders
 }
 
-// nearNodes returns the nodes that aren't much further away than the nearest which pushes.
-func (p Position) nearNodes() []string {
-	var least time.Duration
-	for _, url := range p.Nodes {
-		if distance := p.Distances[url]; distance > 0 && !p.Absent[url] && (least == 0 || distance < least) {
-			least = distance
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(p.Nodes), func(url string) bool { return least > 0 && schedule.MuchFurther(p.Distances[url], least) })
+// originFeeder returns one that sends its slots' part of a group's rate.
+func (p Position) originFeeder(url string, slots shred.Slots, groupRate float64) Feeder {
+	rate := groupRate * max(fraction(slots), 1.0/64)
+	feeder := p.feeder(url, slots, rate, maxOriginLanes)
+	feeder.Origin, feeder.Holder, feeder.Rate = true, p.Plan.Self.Seed, units.Rate(rate)
+	return feeder
 }
 
 // feeder returns one with enough lanes for a rate.

@@ -8,24 +8,24 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 )
 
-func TestAHolderTakesItsShareFromTheNearestNodesThatPush(t *testing.T) {
+func TestLosingANodeOfASpreadOriginChangesNoLanesAtTheOthers(t *testing.T) {
 	self := fleet.Place{Level: 1, Weight: 1, Seed: 1}
+	all := []string{"eu", "us", "asia"}
 	p := Position{
-		Plan:      fleet.Plan{Self: self, Holders: []fleet.Relay{{URL: "self", Place: self}}},
-		Distances: map[string]time.Duration{"eu": 20 * time.Millisecond, "us": 90 * time.Millisecond, "asia": 250 * time.Millisecond},
+		Plan:  fleet.Plan{Self: self, Holders: []fleet.Relay{{URL: "self", Place: self}}},
+		Nodes: all, Members: all,
+		Distances: map[string]time.Duration{"eu": 20 * time.Millisecond, "us": 90 * time.Millisecond, "asia": 110 * time.Millisecond},
 	}
-	for _, c := range []struct {
-		answering    []string
-		absent, want string
-	}{
-		{[]string{"eu", "us", "asia"}, "", "eu"},
-		{[]string{"us", "asia"}, "", "us"},
-		{[]string{"eu", "us", "asia"}, "eu", "us"},
-	} {
-		p.Nodes, p.Absent = c.answering, map[string]bool{c.absent: true}
-		feeders := slices.DeleteFunc(p.Feeders(), func(f Feeder) bool { return f.Absent })
-		if len(feeders) != 1 || feeders[0].URL != c.want || fraction(feeders[0].Slots) != 1 {
-			t.Errorf("with %v answering and %q absent, it has %+v, not all from %s", c.answering, c.absent, feeders, c.want)
-		}
+	before := p.Feeders()
+	if len(before) != 3 || slices.ContainsFunc(before, func(f Feeder) bool { return !f.IfLeading || fraction(f.Slots) != 1 }) {
+		t.Fatalf("it has %+v, not all from whichever node leads", before)
+	}
+	p.Absent = map[string]bool{"eu": true}
+	if after := p.Feeders(); !after[0].Absent || !slices.Equal(after[1:], before[1:]) {
+		t.Errorf("with the nearest absent it has %+v, after %+v", after, before)
+	}
+	p.Nodes = all[1:]
+	if after := p.Feeders(); !slices.Equal(after, before[1:]) {
+		t.Errorf("with the nearest silent it has %+v, after %+v", after, before)
 	}
 }

@@ -25,6 +25,7 @@ func (d *Demand) rescue(now time.Time) {
 			nodes = append(nodes, i)
 		}
 	}
+	nodes = d.nearest(nodes)
 	if owed > share/lagFactor { // while its own share is late, so are theirs
 		d.rescuedAt = now.Add(-originPatience / 2)
 	}

@@ -70,7 +70,7 @@ func (h *Hub) join(asked wire.Subscription) *subscription {
 		h.subscriptions[asked.ID] = s
 		for _, b := range h.bundles {
 			if b.Version > asked.After {
-				s.begin(b)
+				s.begin(b, h.leading.Load())
 			}
 		}
 	}

@@ -28,10 +28,14 @@ func (s *subscription) wake() {
 	}
 }
 
-func (s *subscription) begin(b *Bundle) {
+func (s *subscription) begin(b *Bundle, leading bool) {
+	slots := s.Slots
+	if leading {
+		slots |= s.LeaderSlots
+	}
 	d := &delivery{Bundle: b, notes: 1, states: make([]state, b.Shreds.Count())}
 	for i := range d.states {
-		if b.Shreds.In(s.Slots, i) && b.ID() != s.stopped {
+		if b.Shreds.In(slots, i) && b.ID() != s.stopped {
 			d.states[i] = wanted
 		}
 	}

@@ -1,0 +1,80 @@
+package demand
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborline/slipway/internal/format/shred"
+	"github.com/harborline/slipway/internal/transfer/schedule"
+)
+
+// In an origin that is spread over regions, the leader has each bundle up to half a second before the other nodes, and any
+// node may be frozen. So a holder keeps lanes at all of them. Whichever leads sends it its share unasked. The others only say that they
+// have the bundle, and take work as any feeder does. journal/lanes-at-every-node.md has what that gains.
+
+// isRemote reports whether a node is much further away than another.
+func (p Position) isRemote(node string) bool {
+	return slices.ContainsFunc(p.Members, func(other string) bool {
+		return p.Distances[other] > 0 && schedule.MuchFurther(p.Distances[node], p.Distances[other])
+	})
+}
+
+// spreadFeeders returns a holder's feeders at such an origin.
+func (p Position) spreadFeeders(own shred.Slots) (feeders []Feeder) {
+	for _, url := range p.Nodes {
+		rate := originRate
+		if p.isRemote(url) {
+			rate = remoteRate
+		}
+		feeder := p.originFeeder(url, own, rate)
+		feeder.IfLeading = true
+		feeders = append(feeders, feeder)
+	}
+	return feeders
+}
+
+// giveShare makes a node owe what has yet to come of the holder's share, unless one already does. It returns those shreds.
+// Until then they are put down to any one of the nodes, since the holder doesn't know which leads.
+func (d *Demand) giveShare(node int, now time.Time) (shreds []int) {
+	if d.shareGiven {
+		return nil
+	}
+	d.shareGiven = true
+	share := 0
+	for i := range d.feeders {
+		if f := &d.feeders[i]; f.IfLeading {
+			share, f.share, f.queue = share+f.share, 0, nil
+		}
+	}
+	for index, debtor := range d.debtors {
+		if debtor != nobody && d.feeders[debtor].IfLeading {
+			d.assign(index, node)
+			shreds = append(shreds, index)
+		}
+	}
+	d.feeders[node].share, d.feeders[node].busySince = share, now
+	return shreds
+}
+
+// askForShare turns to the nearest node that has the bundle, if no leader has begun to send it.
+func (d *Demand) askForShare(now time.Time) {
+	var heard []int
+	for i := range d.feeders {
+		if f := &d.feeders[i]; f.IfLeading && f.Heard {
+			heard = append(heard, i)
+		}
+	}
+	if heard = d.nearest(heard); len(heard) > 0 {
+		f := &d.feeders[heard[0]]
+		f.unasked = append(f.unasked, d.giveShare(heard[0], now)...)
+	}
+}
+
+// nearest leaves out those of some nodes that are much further away than another.
+func (d *Demand) nearest(nodes []int) []int {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node int) bool {
+		return slices.ContainsFunc(nodes, func(other int) bool {
+			return schedule.MuchFurther(d.feeders[node].Distance, d.feeders[other].Distance)
+		})
+	})
+}
