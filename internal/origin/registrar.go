@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/peer"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
 const (
@@ -140,6 +141,9 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 func (r *registrar) checkMirrors(ctx context.Context, register *fleet.Register) {
 	checker := mirrorcheck.Checker{Store: r.replica.store, Chain: r.replica.board.Chain, Origins: r.originURLs}
 	checker.TakenDown = func(file object.ID) bool { return r.replica.takedowns().Check(file) != nil }
+	checker.Await = func(ctx context.Context, version uint64) {
+		_, _ = r.replica.board.Wait(ctx, func(s *bulletin.State) bool { return s.Whole >= version }) // the store then tells
+	}
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	var running atomic.Int64

@@ -26,6 +26,8 @@ const (
 	timeout = 20 * time.Second
 	// rootWait is how long a mirror that has just started may take to hear of a version.
 	rootWait = 2 * time.Second
+	// ownWait is how long a busy leader may take to store a version that a follower has given to mirrors.
+	ownWait = timeout / 2
 )
 
 var errWrongBytes = errors.New("its bytes differ from the origin's")
@@ -36,6 +38,8 @@ type Checker struct {
 	Chain func() *trust.Chain
 	// TakenDown, unless nil, reports whether mirrors are to refuse the file with that SHA-256.
 	TakenDown func(object.ID) bool
+	// Await, unless nil, returns once Store has been given that version or a later, or ctx has ended.
+	Await func(ctx context.Context, version uint64)
 	// Origins returns the origin nodes' URLs. Where they are decides which
 	// addresses a mirror may have.
 	Origins func() []string
@@ -93,8 +97,13 @@ func (c Checker) check(ctx context.Context, client *http.Client, check fleet.Che
 	return passed, nil
 }
 
-// compareSample reads some of a file as a stock client would, unless the origin no longer has the version.
+// compareSample reads some of a file as a stock client would, unless the origin doesn't hold the version.
 func (c Checker) compareSample(ctx context.Context, client *http.Client, mirror string, version uint64) (compared bool, err error) {
+	if c.Await != nil {
+		brief, cancel := context.WithTimeout(ctx, ownWait)
+		defer cancel()
+		c.Await(brief, version)
+	}
 	own, release, err := c.Store.Acquire(version)
 	if err != nil {
 		return false, nil
