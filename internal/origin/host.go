@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/origin/peer"
+	"github.com/harborline/slipway/internal/origin/succession"
 	"github.com/harborline/slipway/internal/store"
 )
 
@@ -24,14 +25,16 @@ type Host struct {
 	Dial peer.Dial
 	Listeners
 	// Now is its clock, which may be wrong.
-	Now    func() time.Time
-	Logger *slog.Logger
+	Now func() time.Time
+	// CPUShare is as [succession.CPUShare].
+	CPUShare func(time.Duration) float64
+	Logger   *slog.Logger
 }
 
 // LocalHost returns this machine, with a node's data in dir.
 func LocalHost(dir string, listeners Listeners, log *slog.Logger) Host {
 	dialer := &net.Dialer{Timeout: peer.Timeout}
-	return Host{Dir: dir, FS: store.OS, Dial: dialer.DialContext, Listeners: listeners, Now: time.Now, Logger: log}
+	return Host{Dir: dir, FS: store.OS, Dial: dialer.DialContext, Listeners: listeners, Now: time.Now, CPUShare: succession.CPUShare, Logger: log}
 }
 
 // Listeners are a node's two ports.

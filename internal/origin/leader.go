@@ -152,6 +152,7 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	duties.Go(func() { leader.preparer.run(ctx) })
 	duties.Go(func() { leader.readAhead.run(ctx) })
 	duties.Go(func() { l.succession.WatchLinks(ctx) })
+	duties.Go(func() { l.succession.WatchCPU(ctx, leader.isPublishing, l.replicator.Followers) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.succession.Review(ctx) }) })
 	duties.Go(func() { delay.Every(ctx, succession.ReviewEvery, func() { l.followPublishers(ctx, leader) }) })
 	duties.Go(func() { delay.Every(ctx, announceEvery, leader.uploads.prune) })

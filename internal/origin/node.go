@@ -222,7 +222,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	}
 	n.succession = &succession.Succession{
 		Raft: raft, Members: members, Peers: r.peers, Redirect: n.gateway.redirect, AfterFailure: 2*firstTick + peer.Timeout,
-		Running: running, Log: r.log, Disk: r.disk, Leases: r.leases,
+		Running: running, Log: r.log, Disk: r.disk, Leases: r.leases, CPUShare: host.CPUShare, StarvedMoves: succession.NewStarvedMoves(),
 	}
 	n.gateway.clock = &clock{own: host.Now, atStart: reading{host.Now().Round(0), time.Now()}, succession: n.succession, others: map[*control.Client]reading{}}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Inbox: r.inbox, Leases: r.leases, Keep: r.keepPrefetched}

@@ -96,6 +96,13 @@ func (p *placement) due(now time.Time, uploading bool) string {
 	return p.choice()
 }
 
+// isPublishing reports whether an upload is under way, or a publish has lately landed.
+func (l *leaderState) isPublishing() bool {
+	l.placement.mu.Lock()
+	defer l.placement.mu.Unlock()
+	return l.uploads.forwarders.byName.Len() > 0 || time.Since(l.placement.last) < movePatience
+}
+
 // followPublishers hands the lead to a far node that is nearer to them, if that is fit to take it.
 func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) {
 	leader.placement.notePresent(l.members.Status().Members)
@@ -105,6 +112,10 @@ func (l *leadership) followPublishers(ctx context.Context, leader *leaderState) 
 		return
 	}
 	if !l.succession.CouldLead(ctx, chosen[0]) {
+		return
+	}
+	if l.succession.IsStarved(ctx, chosen[0]) {
+		delay.For(ctx, movePatience)
 		return
 	}
 	if l.raft.HandOver(chosen[0].ID) {

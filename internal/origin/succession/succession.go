@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -62,6 +64,9 @@ type Succession struct {
 
 	Disk   *disk.Health
 	Leases *lease.Table
+	// CPUShare is the function of that name, and StarvedMoves limits the handovers that it causes.
+	CPUShare     func(time.Duration) float64
+	StarvedMoves *rate.Limiter
 
 	short      atomic.Bool // the last review found no majority with room
 	lackedRoom sync.Map    // of bool, by *control.Client: what each member's last answer came to
@@ -185,6 +190,7 @@ func (s *Succession) Handle(calls *http.ServeMux) {
 	echoCall.Handle(calls, serveEcho)
 	fitCall.Handle(calls, s.serveFit)
 	fastCall.Handle(calls, s.serveFast)
+	shareCall.Handle(calls, s.serveShare)
 }
 
 // CouldLead reports whether a member says that it could take publishes, on a fast disk.

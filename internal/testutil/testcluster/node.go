@@ -41,6 +41,8 @@ type Node struct {
 	ClockError atomic.Int64
 	// ClockHangs keeps anyone from reading its clock.
 	ClockHangs atomic.Bool
+	// StolenPercent is how much of its CPU it finds withheld. That doesn't slow it.
+	StolenPercent atomic.Int64
 
 	cluster     *Cluster
 	stop        func(cause error)
@@ -89,6 +91,7 @@ func (n *Node) Start() {
 		}
 		return time.Now().Add(time.Duration(n.ClockError.Load()))
 	}
+	host.CPUShare = func(time.Duration) float64 { return 1 - float64(n.StolenPercent.Load())/100 }
 	host.Listeners, err = n.listen()
 	c.must(err)
 	ctx, cancel := context.WithCancelCause(context.Background())
