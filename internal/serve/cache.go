@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"sync"
+	"weak"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -30,11 +31,23 @@ type cache struct {
 	mu      sync.Mutex
 	entries *simplelru.LRU[cacheKey, []byte]
 	size    int
+	// left is what the rest of the process leaves it. See [yieldToHeap].
+	left int
 }
 
 func newCache(room func() int) *cache {
 	entries, _ := simplelru.NewLRU[cacheKey, []byte](math.MaxInt, nil) // fails only for a size below 1
-	return &cache{room: room, entries: entries}
+	c := &cache{room: room, entries: entries, left: math.MaxInt}
+	yieldToHeap(weak.Make(c))
+	return c
+}
+
+// fit lets the cache grow by that many bytes, or makes it shrink.
+func (c *cache) fit(spare int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.left = int(min(max(int64(c.size)+spare, minCacheBytes), math.MaxInt))
+	c.trim()
 }
 
 // get returns a key's value, which the caller must not change.
@@ -67,7 +80,7 @@ func (c *cache) put(key cacheKey, value []byte) []byte {
 }
 
 func (c *cache) trim() {
-	for room := c.room(); c.size > room; {
+	for room := min(c.room(), c.left); c.size > room; {
 		_, oldest, _ := c.entries.RemoveOldest()
 		c.size -= entryBytes + cap(oldest)
 	}

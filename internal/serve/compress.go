@@ -56,7 +56,7 @@ func varyOnEncoding(h http.Header) {
 func encoded(h http.Header, coding string) {
 	h.Set("Content-Encoding", coding)
 	if etag := h.Get("Etag"); etag != "" {
-		h.Set("Etag", weak(etag))
+		h.Set("Etag", weakened(etag))
 	}
 }
 

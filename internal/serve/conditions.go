@@ -23,7 +23,7 @@ func weighConditions(request http.Header, etag string, modified time.Time) int {
 		return http.StatusPreconditionFailed
 	}
 	if tags := request["If-None-Match"]; tags != nil {
-		if anyTag(tags, func(tag string) bool { return weak(tag) == weak(etag) }) {
+		if anyTag(tags, func(tag string) bool { return weakened(tag) == weakened(etag) }) {
 			return http.StatusNotModified
 		}
 	} else if since, ok := oneDate(request["If-Modified-Since"]); ok && dated && !modified.After(since) {
@@ -54,9 +54,9 @@ func oneDate(lines []string) (time.Time, bool) {
 	return date, err == nil
 }
 
-// weak gives the ETag of a compressed file. It still names the content, but no
+// weakened gives the ETag of a compressed file. It still names the content, but no
 // longer these bytes, so nobody resumes from it.
-func weak(etag string) string { return "W/" + strings.TrimPrefix(etag, "W/") }
+func weakened(etag string) string { return "W/" + strings.TrimPrefix(etag, "W/") }
 
 func isWeak(etag string) bool { return strings.HasPrefix(etag, "W/") }
 

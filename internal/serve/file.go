@@ -29,7 +29,7 @@ func (f *fileHandler) file(w *reply, r *http.Request, c *content, mediaType []st
 	coding := c.coding(r)
 	parts, partial := body.ranges(r, c.mayCompress(r))
 	if coding != "" && !partial {
-		h.Set("Etag", weak(c.etag()))
+		h.Set("Etag", weakened(c.etag()))
 	}
 	if w.settle() {
 		return nil

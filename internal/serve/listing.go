@@ -38,7 +38,7 @@ func (f *fileHandler) listing(w *reply, r *http.Request, root trust.SignedRoot, 
 		return err
 	}
 	asPage(w.Header())
-	w.Header().Set("Etag", weak(`"`+root.ID().String()+`"`))
+	w.Header().Set("Etag", weakened(`"`+root.ID().String()+`"`))
 	return w.stream(r, dir.Count > wideListing, func(out io.Writer) error {
 		return f.limits.buffered(out, func(out *bufio.Writer) error {
 			_, _ = out.Write(head) // an error sticks

@@ -54,7 +54,7 @@ func TestEveryResourceWeighsPreconditions(t *testing.T) {
 		s.wantBody(s.do(path, `If-Match: "x"`), 412, "the request's precondition is false\n", "Cache-Control: no-store")
 		if tag := plain.header.Get("Etag"); tag != "" {
 			s.want(s.do(path, `If-None-Match: "x"`, "If-None-Match: "+tag), 304)
-			s.want(s.do(path, "If-Match: "+weak(tag)), 412)
+			s.want(s.do(path, "If-Match: "+weakened(tag)), 412)
 		}
 	}
 	s.want(s.do("/v/1/absent", `If-Match: "x"`), 404)
