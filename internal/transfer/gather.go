@@ -118,7 +118,7 @@ func (g *gatherer) fetchLevel(ctx context.Context, pools []*fetch.Pool) error {
 }
 
 func (g *gatherer) fetchShare(ctx context.Context, pool *fetch.Pool, share []fetch.Item, refs map[object.ID]manifest.Ref) error {
-	err := fetcher{store: g.store, pool: pool}.fetchEach(ctx, share, func(o object.Object) error {
+	err := fetcher{store: g.store, pool: pool}.fetchEach(ctx, fetch.Batch{Items: share}, func(o object.Object) error {
 		if !refs[o.ID].Node {
 			return nil
 		}

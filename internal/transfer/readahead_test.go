@@ -30,7 +30,7 @@ func TestALookupOlderThanAForgottenStepIsNotBelieved(t *testing.T) {
 	licence := object.New([]byte("licence"))
 	folder := l.publish(1, map[string][]byte{"licence": licence.Plain})
 	check(t, s.Put(l.objects[folder]))
-	w := &walker{fetcher: fetcher{store: s}, cutoff: 1, requested: requestedSet{keys: map[requestKey]bool{}}}
+	w := &walker{ahead: new(lookahead), fetcher: fetcher{store: s}, cutoff: 1, requested: requestedSet{keys: map[requestKey]bool{}}}
 	w.nodes = &nodeLoader{fetcher: w.fetcher}
 	early := refInfo{Ref: manifest.Ref{ID: folder, Node: true}}
 	if w.fill(t.Context(), &early, readerReach); len(early.children) != 1 || !early.children[0].checked || early.children[0].held {

@@ -124,22 +124,24 @@ type fetcher struct {
 // window is how much of the pool's window the walk must keep full. A near source's is wide only by
 // its speed, and planning for all of it would take the memory that the copy needs.
 func (s fetcher) window() int {
-	const nearTrip, nearWindow = 10 * time.Millisecond, 48 << 20
+	const nearWindow = 48 << 20
 	window := s.pool.Window()
-	if window > nearWindow && s.pool.RoundTrip() < nearTrip {
+	if window > nearWindow && s.near() {
 		return nearWindow
 	}
 	return window
 }
 
+func (s fetcher) near() bool { return s.pool.RoundTrip() < 10*time.Millisecond }
+
 func (s fetcher) fetch(ctx context.Context, ids ...object.ID) error {
-	return s.fetchEach(ctx, fetch.Unsized(ids...), func(object.Object) error { return nil })
+	return s.fetchEach(ctx, fetch.Batch{Items: fetch.Unsized(ids...)}, func(object.Object) error { return nil })
 }
 
 // fetchEach calls stored after each object, one at a time. An error from that ends the fetch.
-func (s fetcher) fetchEach(ctx context.Context, items []fetch.Item, stored func(object.Object) error) error {
+func (s fetcher) fetchEach(ctx context.Context, batch fetch.Batch, stored func(object.Object) error) error {
 	var mu sync.Mutex
-	return s.enqueue(ctx, items, func() {}, func(o object.Object) error {
+	return s.enqueue(ctx, batch, func() {}, func(o object.Object) error {
 		mu.Lock()
 		defer mu.Unlock()
 		return stored(o)
@@ -147,8 +149,8 @@ func (s fetcher) fetchEach(ctx context.Context, items []fetch.Item, stored func(
 }
 
 // enqueue is fetchEach that says when the items have their place in the pool's line, and calls stored concurrently.
-func (s fetcher) enqueue(ctx context.Context, items []fetch.Item, queued func(), stored func(object.Object) error) error {
-	batch := fetch.Batch{Items: items, Version: s.version, Priority: s.priority, Wait: s.wait}
+func (s fetcher) enqueue(ctx context.Context, batch fetch.Batch, queued func(), stored func(object.Object) error) error {
+	batch.Version, batch.Priority, batch.Wait = s.version, s.priority, s.wait
 	return s.pool.Enqueue(ctx, batch, queued, func() fetch.Receiver { return replyWriter{s.store.NewWriter(), stored} })
 }
 

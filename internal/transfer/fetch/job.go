@@ -19,6 +19,8 @@ import (
 const (
 	// MaxBatch is the most objects in one job, and so in one request.
 	MaxBatch = 1024
+	// MaxSpreadBatch takes its place for a tree that is spreading, since each job is divided among many relays.
+	MaxSpreadBatch = 4 * MaxBatch
 	// jobsAtOnce bounds the jobs of one call.
 	jobsAtOnce = 8
 	// closingTime is how long a finished job lets a complete reply end by itself,
@@ -106,15 +108,21 @@ func (s *serialReceiver) Put(o object.Object) error {
 func (*serialReceiver) Flush() error { return nil }
 
 // Enqueue is [Pool.Stream] with a receiver for each reply, and those run side by side. It calls queued
-// as each job of up to [MaxBatch] objects takes its place in line. Content that is wanted after that is asked for after it.
+// as each job takes its place in line. Content that is wanted after that is asked for after it.
 func (p *Pool) Enqueue(ctx context.Context, b Batch, queued func(), open func() Receiver) error {
 	var mu sync.Mutex
 	var incomplete *IncompleteError
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(jobsAtOnce)
-	for items := range slices.Chunk(distinct(b.Items), MaxBatch) {
+	most := MaxBatch
+	if b.Spreading() {
+		most = MaxSpreadBatch
+	}
+	for items := range slices.Chunk(distinct(b.Items), most) {
 		group.Go(func() error {
-			left, err := p.run(ctx, Batch{Items: items, Version: b.Version, Priority: b.Priority, Wait: b.Wait, Urgent: b.Urgent}, queued, open)
+			part := b
+			part.Items = items
+			left, err := p.run(ctx, part, queued, open)
 			if err != nil {
 				return err
 			}

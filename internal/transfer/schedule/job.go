@@ -54,7 +54,13 @@ type Batch struct {
 	Wait time.Duration
 	// Urgent puts it in line with the manifest nodes, ahead of other content.
 	Urgent bool
+	// More says that the caller has wanted very many objects, and has more to come. It can't afford to name
+	// them all at once, so if they are small the bytes that are wanted don't show how long the transfer is.
+	More bool
 }
+
+// Spreading reports whether the objects belong to a tree that the peers may still be receiving.
+func (b Batch) Spreading() bool { return b.Version > 0 || b.Priority == Staging }
 
 // Job is a Batch that is being fetched.
 type Job struct {
@@ -64,6 +70,7 @@ type Job struct {
 
 	added   time.Time
 	leads   bool // it is urgent, or its objects' sizes are unknown, as those of manifest nodes are
+	more    bool // see [Batch]
 	wants   []*Want
 	open    []*Want // those with a part that nobody is being asked for
 	missing int     // how many have yet to arrive
@@ -151,8 +158,7 @@ func (w *Want) reopen() {
 	}
 }
 
-// spreading reports whether the job's objects belong to a tree that the peers may still be receiving.
-func (j *Job) spreading() bool { return j.Version > 0 || j.Priority == Staging }
+func (j *Job) spreading() bool { return Batch{Version: j.Version, Priority: j.Priority}.Spreading() }
 
 func (j *Job) bytes() (sum int) {
 	for _, want := range j.wants {
@@ -215,7 +221,7 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 		s.supply.heard = false
 		s.supply.flowing = false
 	}
-	job := &Job{Version: b.Version, Priority: b.Priority, Wait: b.Wait, added: now, forgivenAt: now, strikes: map[*Source]strikes{}}
+	job := &Job{Version: b.Version, Priority: b.Priority, Wait: b.Wait, more: b.More, added: now, forgivenAt: now, strikes: map[*Source]strikes{}}
 	wants := make([]Want, len(b.Items))
 	for i, item := range b.Items {
 		size := min(cmp.Or(item.Size, unknownSize), object.MaxSize)
@@ -231,6 +237,9 @@ func (s *Scheduler) Add(b Batch, now time.Time) *Job {
 	}
 	job.missing = len(job.wants)
 	job.leads = b.Urgent || b.Items[0].Size == 0
+	if job.spreading() && !job.leads && (job.Priority == Normal || s.versionJobs == 0) {
+		s.transfer.more = b.More
+	}
 	s.enqueue(job)
 	return job
 }

@@ -64,6 +64,7 @@ type transfer struct {
 	recent      effort // of all sources together, in the last moments
 	flowed      bool   // that has been a good part of the link's rate
 	slowReplies bool   // they took overloadDelay to begin, while the mirror was starved
+	more        bool   // see [Batch.More], of the latest content
 	wasLong     bool   // see [Scheduler.long]
 	origin      effort // of its nodes together
 	search      search
@@ -284,9 +285,12 @@ func (s *Scheduler) holdsUp(relay *Source, rate float64) bool {
 	return float64(owes) > relay.effort.rate()*allowed.Seconds()
 }
 
-// left is how many bytes the relays and the origin owe.
+// left is how many bytes the relays and the origin owe, and the least that they will if more is to come.
 func (s *Scheduler) left() int {
 	left := s.originOwes
+	if s.transfer.more {
+		left += longBytes
+	}
 	for _, relay := range s.sources {
 		left += relay.owes
 	}

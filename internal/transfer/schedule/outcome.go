@@ -92,7 +92,7 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 // giveBack puts in line what a request that is over didn't bring.
 func (r *Request) giveBack(outcome Outcome) {
 	if r.state == inLane {
-		r.Source.lanes--
+		r.countLane(-1)
 	}
 	for _, want := range r.Wants {
 		if r.state < released || want.lane == r {

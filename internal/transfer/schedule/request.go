@@ -140,7 +140,7 @@ func (s *Scheduler) start(r *Request, now time.Time) {
 		want.asked |= r.parts(want)
 	}
 	if r.state == inLane {
-		r.Source.lanes++
+		r.countLane(1)
 		return
 	}
 	s.window.reserved += r.reservedRate()

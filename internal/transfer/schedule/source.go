@@ -92,6 +92,7 @@ type Source struct {
 	// As a relay of trees that are spreading.
 	owes       int // bytes, asked of it or in line for it
 	lanes      int // how many of its requests are in lanes
+	leading    int // of those, how many are for jobs that lead
 	hedges     int // and how many are hedges
 	partnering int // bytes that it is being asked for as a partner
 	effort     effort

@@ -1,0 +1,95 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// tiny is the size of a small file. A full job of them is under a twentieth of a long transfer.
+const tiny = 1000
+
+func (c *cell) awaitMore(count, size int) *Job {
+	return c.Add(Batch{Items: c.items(count, size), Version: 1, More: true}, c.now)
+}
+
+func of(job *Job, requests []*Request) []*Request {
+	return slices.DeleteFunc(slices.Clone(requests), func(r *Request) bool { return r.Job != job })
+}
+
+func TestNodesThatWaitLeaveContentItsLanes(t *testing.T) {
+	alone := newCell(t, 0, 0, 0, 0)
+	alone.await(200, chunk)
+	lanes := len(alone.next())
+
+	c := newCell(t, 0, 0, 0, 0)
+	for range 16 {
+		c.await(256, 0)
+	}
+	c.park(c.next()...)
+	content := c.await(200, chunk)
+	got := len(of(content, c.next()))
+	c.expect(got >= lanes*3/4, "content got %d lanes, and has %d with no nodes wanted", got, lanes)
+}
+
+func TestManySmallObjectsMakeALongTransfer(t *testing.T) {
+	for _, more := range []bool{false, true} {
+		c, partner := withPartner(t, 8e6, 4e6)
+		var last *Job
+		for range 12 {
+			last = c.Add(Batch{Items: c.items(1024, tiny), Version: 1, More: more}, c.now)
+		}
+		c.play(last, time.Minute)
+		asked := len(to(partner, c.asked))
+		c.expect((asked > 0) == more, "with more to come: %v, the partner was asked %d times", more, asked)
+	}
+}
+
+func TestTheEndIsNotNearWhileMoreIsToCome(t *testing.T) {
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	for range 7 {
+		c.awaitMore(1024, tiny)
+	}
+	c.play(c.awaitMore(1024, tiny), 500*ms)
+	c.expect(!c.ending(), "it is ending")
+	c.await(100, tiny)
+	c.expect(c.ending(), "it isn't ending after the last batch, with %d bytes left", c.left())
+}
+
+func TestAStageDoesNotMakeAVersionLong(t *testing.T) {
+	c := newCell(t, 3e6, 3e6, 3e6, 3e6)
+	c.await(10, tiny)
+	c.Add(Batch{Items: c.items(1024, tiny), Priority: Staging, More: true}, c.now)
+	c.next()
+	c.expect(c.left() < longBytes, "%d bytes are left", c.left())
+}
+
+func TestEachOfManyHoldersHasTwoLanesForSmallObjects(t *testing.T) {
+	c := newCell(t, make([]float64, 16)...)
+	c.window.rates = []float64{4e6}
+	for range 8 {
+		c.awaitMore(1024, tiny)
+	}
+	started := c.next()
+	for _, holder := range c.relays {
+		c.expect(len(to(holder, started)) == 2, "holder %s has %d", holder.Name, len(to(holder, started)))
+	}
+}
+
+func TestALaneAsksForABoundedNumberOfObjects(t *testing.T) {
+	c := newCell(t, 0)
+	for range 12 {
+		c.awaitMore(4096, 100)
+	}
+	for _, r := range c.next() {
+		c.expect(len(r.Wants) <= mostLaneObjects, "a request has %d", len(r.Wants))
+	}
+}
+
+func TestALongListOfNodesWaitsForARelayThatIsBehind(t *testing.T) {
+	c := newCell(t, 0)
+	few, many := c.await(32, 0), c.awaitMore(512, 0)
+	started := c.next()
+	waits := [2]time.Duration{of(few, started)[0].Wait, of(many, started)[0].Wait}
+	c.expect(waits[0] < time.Second && waits[1] > 2*time.Second, "a few nodes and many wait for %v", waits)
+}
