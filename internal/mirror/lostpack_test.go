@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -43,6 +44,7 @@ func TestAMirrorThatCannotFetchALostPackOffersTheVersionsThatAreWhole(t *testing
 		u.refuse(wire.PathObjects)
 		m := start(t, c)
 		time.Sleep(time.Second)
+		synctest.Wait() // for the walk, which begins at that very moment
 		m.expect("/v/2/a/file", 200, noise(1, 100_000))
 		m.expect("/v/1/a/file", 503, nil)
 	})

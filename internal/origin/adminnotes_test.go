@@ -168,8 +168,8 @@ func TestARecoveryListsNoRevokedMirror(t *testing.T) {
 	})
 }
 
+// It waits on a real pipe. As in TestOnRealTimers, it runs apart from the other tests.
 func TestARevocationThatNeverLandedOnlySuspendsItsKeyAtARecovery(t *testing.T) {
-	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{Nodes: 1})
 	ctx, node := t.Context(), c.Nodes[0]
 	job := c.Grant(credential.Publisher, "job")
