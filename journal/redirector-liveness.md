@@ -48,6 +48,7 @@ The long poll didn't help, since that test's mirror refuses new requests and lea
 | A probe after every request | Exact, but a round trip for each package: 8 s for 100 at 80 ms, by arithmetic |
 | **A probe after the request for a client's first package, and for apt's later ones a probe that ended within a round trip (kept)** | A retry at another redirector is a first package there. A hundred packages at 80 ms wait three round trips at most in all, on a simulated clock. |
 
+That a retry is a first package was [a wrong guess](bugs/apt-is-sent-back-to-a-dead-mirror-by-a-peer.md) for apt, so with peers each of its requests now needs a later probe.
 Each of the two is granted 1,000 times a second, which is over four times a release day's installs. A larger crowd relies on the long poll and the 200 ms, since its probes would cost more than its redirects.
 
 ### What no server can do

@@ -1,18 +1,26 @@
 # One apt update names two versions
 
-State: fixed for apt with no proxy; open for other clients
+State: fixed; [parallel clients](parallel-update-names-two-versions.md) have a remainder
 
-**Found by** a model's check of a recorded history against the promises, before the release.
+**Found by** a model's check of a recorded history against the promises, before the release. It was a regression from 0.8.0.
 
-**How it showed.** The answers of one update had two numbers in `Slipway-Version`.
+**How it showed.** The answers of one update had several numbers in `Slipway-Version`: 104 updates of 191, whose client asked another redirector for each file. Every list fitted its `InRelease`.
 
-**Cause.** The visit moved in mid-command, since what it had read was the same in the newer version. By that rule the content fits the newer one.
+**Cause.** The visit moved in mid-command, whenever what it had read was the same in the newer version.
 
-**Fix.** By a model. A request that follows an entry point on apt's own connection moves nothing.
+**Fix.** By a model. Such a move now waits for a request that seems to begin a command: an entry point that has been asked for since the last one began, and is no retry.
+If only a later repository has changed, the move has to come at that one. The first request then fixes the version to move to, and the answers until then come from it, since it has the same bytes for them. A wrong guess at either can't mix content.
 
-**Test.** `TestEveryAnswerOnAConnectionOfAptsNamesOneVersion`.
+**Test.** `TestEveryAnswerOfAnUpdateNamesOneVersion`, and the model, which now counts commands that name several versions.
 
-**Cost.** If only a later repository has changed, apt now waits for the guess or a silence. Other clients' answers can still name two versions, of which the newer has all that they read.
+| Of 4,000 commands that poll | Before | After | Stale, before and after |
+|---|---|---|---|
+| dnf 4 | 2.3% | 0 | 7% |
+| pacman | 2.2% | 0 | 5% |
+| Parallel pacman; dnf 5 | 5.0%; 5.2% | under 0.05% | 0 |
+| conda; micromamba | 9.0%; 8.2% | 0.1%; 2.2% | 0 |
 
-**What remains.** 0.8.0 named one version throughout, so this is a regression. The outside check still fails on it: in seed 93103, whose clients ask another redirector for each file, 104 of 191 updates named several versions. None went back, and every list fitted its `InRelease`.
-`TestKnownEveryAnswerOfAnUpdateNamesOneVersion` shows it. To try: move a visit only at a request that repeats one, or name the version that a round began on.
+**Cost.** A version that lands during a command is not given to that command, as in 0.8.0. A slow dnf 4 at a shared address is mixed as often as before (264 and 265 of 30,000), but names two versions more often (4.5%, from 2.4).
+
+**What failed.** A first fix covered only apt's own connections. Moving only at a command's first request wasn't built: a client whose second repository changes would then need the guess, and be a command behind.
+Remembering for good that a client had asked for several entry points at once gave 2.6% of a shared dnf 4's commands two names, since two machines look like that. A hold that nobody joins now clears it.

@@ -112,6 +112,11 @@ func (t *treeHandler) findInNewest(ctx context.Context, r *request) (source, err
 // findVersioned finds a file that an index of any retained version may name. The peers are asked only if it is missing.
 func (t *treeHandler) findVersioned(ctx context.Context, r *request) (source, error) {
 	if v := t.group.Peek(r.key); v.Lasts(time.Now()) {
+		if r.kind == filename.HashedIndex && v.Next > v.Version { // as its entry point was named
+			if from, err := t.findIn(ctx, v.Next, r); err == nil && from.entry.Kind != manifest.Absent {
+				return from, nil
+			}
+		}
 		if from, err := t.findIn(ctx, v.Version, r); err == nil && from.entry.Kind != manifest.Absent {
 			return from, nil
 		}

@@ -68,8 +68,13 @@ func (t *treeHandler) findInVisit(r *request, asked visit.Request, connection *v
 	if err != nil {
 		return source{}, err
 	}
-	version := connection.Choose(asked, t.offerOf(ctx, v.Version))
-	from, err := t.findIn(ctx, version, r)
+	offer := t.offerOf(ctx, v.Version)
+	version := connection.Choose(asked, offer)
+	named := version
+	if version == v.Version {
+		named = v.Named(r.path, offer)
+	}
+	from, err := t.findIn(ctx, named, r)
 	switch {
 	case errors.Is(err, errExpired) && version == v.Version:
 		// A recovery has given the version up, or the retention is of minutes.
@@ -122,13 +127,13 @@ func (t *treeHandler) enter(ctx context.Context, key peers.Key, asked visit.Requ
 // offerOf lets a visit compare what it has read with a version.
 func (t *treeHandler) offerOf(ctx context.Context, version uint64) visit.Offer {
 	deadline := time.Now().Add(compareWithin)
-	return visit.Offer{Version: version, Differs: func(file string, older uint64) bool {
+	return visit.Offer{Version: version, Differs: func(file string, older, newer uint64) bool {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		entry, differs := t.compare(ctx, file, older, version)
+		entry, differs := t.compare(ctx, file, older, newer)
 		// A Release needn't give the hashes of its lists, and apt does without one.
 		if folder, name := path.Split(file); !differs && (name == "Release" || name == "InRelease" && entry.Kind == manifest.File) {
-			_, differs = t.compare(ctx, folder, older, version)
+			_, differs = t.compare(ctx, folder, older, newer)
 		}
 		return differs
 	}}

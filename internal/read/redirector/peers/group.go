@@ -143,7 +143,7 @@ func (g *Group) runRounds(key Key) {
 
 // decide runs rounds until one isn't outvoted.
 func (g *Group) decide(key Key, batch []*change) error {
-	ctx, cancel := context.WithTimeout(context.Background(), agreeWithin)
+	ctx, cancel := context.WithTimeout(g.links.open, agreeWithin)
 	defer cancel()
 	if err := g.awaitCaughtUp(ctx); err != nil {
 		return err

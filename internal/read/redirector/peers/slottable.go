@@ -32,7 +32,7 @@ type slotTable struct {
 type flatSlot struct {
 	key                    Key
 	promised, accepted     ballot
-	version                uint64
+	version, next          uint64
 	last, until, keepUntil time.Duration
 	hasEntry               bool
 	// rest is a slotRest, in JSON.
@@ -54,7 +54,7 @@ func (t *slotTable) glance(key Key) visit.Glance {
 		return visit.Glance{}
 	}
 	f := &t.flat[at]
-	return visit.Glance{Version: f.version, Last: t.began.Add(f.last), Until: t.began.Add(f.until), HasEntry: f.hasEntry}
+	return visit.Glance{Version: f.version, Next: f.next, Last: t.began.Add(f.last), Until: t.began.Add(f.until), HasEntry: f.hasEntry}
 }
 
 func (t *slotTable) get(key Key) (_ slot, found bool) {
@@ -91,7 +91,7 @@ func (t *slotTable) put(key Key, s slot) {
 	now := time.Since(t.began)
 	f := flatSlot{key: key, promised: s.promised, accepted: s.accepted, keepUntil: now + keepFor}
 	if v := s.visit.Glance(); v.Version != 0 {
-		f.version, f.last, f.until, f.hasEntry = v.Version, v.Last.Sub(t.began), v.Until.Sub(t.began), v.HasEntry
+		f.version, f.next, f.last, f.until, f.hasEntry = v.Version, v.Next, v.Last.Sub(t.began), v.Until.Sub(t.began), v.HasEntry
 		f.keepUntil = max(f.keepUntil, f.until)
 	}
 	f.rest, _ = json.Marshal(slotRest{s.writers, s.visit.Trail}) // fails only for a type that it can't write

@@ -15,7 +15,7 @@ func (c *Connection) Choose(r Request, visit Offer) uint64 {
 	if r.Role == Entry && slices.Contains(c.entries, r.Path) { // no command asks twice, so something is passing on those of many
 		*c = Connection{}
 	}
-	if visit.Version > c.version && !slices.ContainsFunc(c.entries, func(path string) bool { return visit.Differs(path, c.version) }) {
+	if visit.Version > c.version && !slices.ContainsFunc(c.entries, func(path string) bool { return visit.isNewer(path, c.version) }) {
 		c.version = visit.Version
 	}
 	return c.version

@@ -20,17 +20,17 @@ const (
 )
 
 // judge takes a request that follows a silence, and has come so many times before since [Patience] ran out.
-func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int) verdict {
+func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int, mayRename bool) verdict {
 	again, others := t.sort(r, changed)
 	// Several machines' requests pass for one's more easily while they keep coming.
 	unread := min(leastQuiet(again), leastQuiet(others))
-	rested := t.mayMove(unread) && (len(changed) == 1 || unread >= Moment)
+	rested := t.mayMove(unread) && (len(changed) == 1 && mayRename || len(changed) > 1 && unread >= Moment)
 	begins, inTurn := t.Rounds.comeAgain(r, quiet, asks)
 	polls := begins && t.mayMove(quiet)
 	switch {
-	case r.Continues:
+	case r.Continues && (!mayRename || !rested || len(others) > 0):
 		return stay
-	case t.isOverdue(asks, quiet):
+	case t.isOverdue(asks, quiet) && !r.Continues:
 		return force
 	case t.standsFor(r):
 		return stay

@@ -125,10 +125,10 @@ func (c *current) sending(path string, now time.Time) { c.Visit = c.Sending(path
 
 func (c *current) sent(path string, whole bool, now time.Time) { c.Visit = c.Sent(path, whole, now) }
 
-// An outcome counts commands. A stale one got a repository that had been replaced before it began.
+// An outcome counts commands. A stale one got a repository that had been replaced before it began. A renamed one's answers named several versions.
 type outcome struct {
-	commands, mixed, stale int
-	stalest                time.Duration
+	commands, mixed, stale, renamed int
+	stalest                         time.Duration
 }
 
 // A model runs one address's commands against some rules, on a simulated clock.
@@ -235,12 +235,12 @@ func (m *model) lifespan(repository string, version uint64) (from, until uint64)
 }
 
 func (m *model) offer(version uint64) Offer {
-	return Offer{Version: version, Differs: func(path string, older uint64) bool {
+	return Offer{Version: version, Differs: func(path string, older, newer uint64) bool {
 		if m.repoOf[path] == "" {
 			return false
 		}
 		_, until := m.lifespan(m.repoOf[path], older)
-		return until <= version
+		return until <= newer
 	}}
 }
 
@@ -255,6 +255,7 @@ type command struct {
 	stallsAt       int
 	connections    map[int]*Connection
 	got            map[string]uint64 // the version from which each path was last read
+	named          map[uint64]bool
 	done           func()
 }
 
@@ -267,7 +268,7 @@ func (m *model) command(done func()) {
 	c := &command{
 		model: m, steps: steps, started: make([]bool, len(steps)), ended: make([]bool, len(steps)), began: m.now, done: done, stallsAt: -1,
 		roundTrip: m.between(time.Millisecond, 200*time.Millisecond), isSlow: m.random.Float64() < m.slow,
-		connections: map[int]*Connection{}, got: map[string]uint64{},
+		connections: map[int]*Connection{}, got: map[string]uint64{}, named: map[uint64]bool{},
 	}
 	if m.random.Float64() < m.stalls {
 		c.stallsAt = m.random.IntN(len(steps))
@@ -346,6 +347,12 @@ func (c *command) answer(i int, r Request, version uint64) {
 	s := c.steps[i]
 	connection := c.connectionOf(s)
 	version = connection.Choose(r, c.offer(version))
+	if v, ok := c.rules.(*current); ok && v.Version == version && !s.failed() && s.status != "404" && s.kind != filename.HashedIndex {
+		version = v.Named(s.path, c.offer(version))
+	}
+	if !s.failed() && s.status != "404" && s.kind != filename.HashedIndex {
+		c.named[version] = true
+	}
 	if !s.failed() {
 		connection.Gave(r)
 	}
@@ -391,6 +398,9 @@ func (c *command) judge() {
 	c.outcome.commands++
 	if first >= end {
 		c.mixed++
+	}
+	if len(c.named) > 1 {
+		c.renamed++
 	}
 	if end != math.MaxUint64 && c.published[end-1].Before(c.began) {
 		c.stale++

@@ -33,6 +33,14 @@ type Request struct {
 	Refetches bool
 }
 
+// width returns how many entry points a client asks for at once, if it does so at all.
+func (r Request) width() int {
+	if r.Refetches {
+		return 3
+	}
+	return 5
+}
+
 // From fills in what is known of a client's habits. loose says that it is a plain downloader, and asks for no repository's index.
 func (r Request) From(method, agent string, kind filename.Kind, loose bool) Request {
 	isHead, name := method == "HEAD", path.Base(r.Path)

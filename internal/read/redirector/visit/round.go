@@ -22,6 +22,8 @@ type Rounds struct {
 	First uint32 `json:"first,omitempty"`
 	// Listed says that a list has been sent since the last turn.
 	Listed bool `json:"listed,omitempty"`
+	// Together says that the client asked for several at once, when a request was last held.
+	Together bool `json:"together,omitempty"`
 	// Due says that a new command seems to have begun, and that its first request is being held. Another request then confirms it.
 	Due bool `json:"due,omitempty"`
 }
@@ -139,7 +141,7 @@ func isUnbroken(round []Turn) bool {
 // add notes a request that follows a silence.
 func (o *Rounds) add(r Request, quiet time.Duration, seen company) {
 	turn := Turn{Name: nameOf(r.Path), Gap: quiet, AfterList: o.Listed, Company: seen}
-	o.Listed = false
+	o.Listed, o.Together = false, o.Together || seen == together
 	if len(o.Turns) == 0 {
 		o.First = turn.Name
 	} else if last := &o.Turns[len(o.Turns)-1]; last.Name == turn.Name && quiet < Moment { // dnf checks its copy, and then replaces it
@@ -153,6 +155,12 @@ func (o *Rounds) add(r Request, quiet time.Duration, seen company) {
 	o.Turns = o.Turns[max(len(o.Turns)-maxTurns, 0):]
 }
 
+// isRetry reports whether a request that follows a silence repeats the last turn at once, or after its answer failed.
+func (o Rounds) isRetry(r Request, quiet time.Duration) bool {
+	last := o.since(nameOf(r.Path), 1)
+	return len(last) == 1 && (quiet < Moment || last[0].Failed)
+}
+
 func (o *Rounds) noteFailure() {
 	if len(o.Turns) > 0 {
 		o.Turns[len(o.Turns)-1].Failed = true
@@ -163,6 +171,7 @@ func (o *Rounds) noteFailure() {
 func (o *Rounds) noteHold(r Request) {
 	if turns := o.since(nameOf(r.Path), 1); len(turns) > 0 {
 		turns[0].Company = max(turns[0].Company, alone)
+		o.Together = turns[0].Company == together
 	}
 	o.Due = false
 }

@@ -17,6 +17,8 @@ type Trail struct {
 	// Stale is how long a changed read has kept the visit from the newest version.
 	Stale  time.Duration `json:"stale,omitempty"`
 	Rounds Rounds        `json:"rounds,omitzero"`
+	// Next, if it is above the visit's version, is that to which the command under way is expected to move.
+	Next uint64 `json:"next,omitempty"`
 }
 
 // A Read is a file that the command under way may have read.
@@ -29,6 +31,8 @@ type Read struct {
 	Hold time.Duration `json:"hold,omitempty"`
 	// Asks counts the requests for it since [Patience] ran out.
 	Asks int `json:"asks,omitempty"`
+	// Awaited says that a command seems to have begun since it was last asked for.
+	Awaited bool `json:"awaited,omitempty"`
 }
 
 // Unknown is the trail of a visit of which only the version is known.
@@ -78,7 +82,7 @@ func (t *Trail) give(r Request) {
 	if i < 0 {
 		i = t.add(Read{Path: r.Path, Role: r.Role})
 	}
-	t.Reads[i].Quiet, t.Reads[i].Hold = 0, 0
+	t.Reads[i].Quiet, t.Reads[i].Hold, t.Reads[i].Awaited = 0, 0, false
 }
 
 // add returns the place of a new read. Only the last few files are kept, since a signature soon follows its file.

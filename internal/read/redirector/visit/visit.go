@@ -48,8 +48,13 @@ const (
 // An Offer is the newest version.
 type Offer struct {
 	Version uint64
-	// Differs reports whether a path may give something else there than in an older version.
-	Differs func(path string, older uint64) bool
+	// Differs reports whether a path may give something else in one version than in another.
+	Differs func(path string, older, newer uint64) bool
+}
+
+// isNewer reports whether a path may give something else here than in an older version.
+func (o Offer) isNewer(path string, older uint64) bool {
+	return o.Version > older && o.Differs(path, older, o.Version)
 }
 
 // A Visit is one client's, or that of all who share its address and User-Agent. The zero value is none.
@@ -66,8 +71,15 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	if !v.Lasts(now) {
 		v = Visit{Version: max(offer.Version, v.Version), Last: now}
 	}
+	newest, within := offer.Version, v.isWithinCommand(r, now.Sub(v.Last))
+	// mayRename says that the command may get the offer's version, though its earlier answers have named one.
+	mayRename := !within || v.Next > v.Version
+	if within && mayRename {
+		offer.Version = v.Next
+	}
 	changed := v.changed(r, offer)
-	if len(changed) == 0 && !r.Continues {
+	// An index that has changed without its entry point would otherwise never be newer.
+	if len(changed) == 0 && (mayRename || r.Role == Index && !r.Continues && offer.isNewer(r.Path, v.Version)) {
 		v = v.MovedTo(offer.Version)
 	}
 	if r.Looks {
@@ -81,10 +93,13 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	if len(changed) > 0 {
 		v.Stale = max(v.Stale, 1)
 		asks := v.countAsk(r)
-		verdict = v.judge(r, changed, quiet, asks)
+		verdict = v.judge(r, changed, quiet, asks, mayRename)
 	}
 	if verdict == force {
-		v.Owed = nil
+		v.Owed, offer.Version = nil, newest
+	}
+	if r.Role == Entry && !within {
+		v.beginCommand(r, changed, newest, quiet)
 	}
 	// Any index may make up the rounds, but only until the client has asked for an entry point.
 	if r.Role == Entry && !v.HasEntry() {
@@ -104,7 +119,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 		v = v.MovedTo(offer.Version)
 		v.Reads = slices.DeleteFunc(v.Reads, func(read Read) bool { return read.Path == anything || read.Quiet > Linger })
 	case verdict != stay && i >= 0:
-		v.Reads[i].Hold, v.Rounds.Due = Moment, v.Rounds.Due || verdict == holdAndGuess
+		v.Reads[i].Hold, v.Reads[i].Awaited, v.Rounds.Due = Moment, false, v.Rounds.Due || verdict == holdAndGuess
 		return v
 	}
 	v.give(r)
@@ -203,13 +218,13 @@ func (v Visit) MustOutlast(earlier Visit) bool {
 
 // A Glance is the little of a visit that a request for a package needs.
 type Glance struct {
-	Version     uint64
-	Last, Until time.Time
-	HasEntry    bool
+	Version, Next uint64
+	Last, Until   time.Time
+	HasEntry      bool
 }
 
 // Glance returns that of the visit.
-func (v Visit) Glance() Glance { return Glance{v.Version, v.Last, v.until(), v.HasEntry()} }
+func (v Visit) Glance() Glance { return Glance{v.Version, v.Next, v.Last, v.until(), v.HasEntry()} }
 
 // Lasts is [Visit.Lasts].
 func (g Glance) Lasts(now time.Time) bool { return g.Version != 0 && !now.After(g.Until) }
@@ -235,9 +250,9 @@ func (v Visit) changed(r Request, offer Offer) (paths []string) {
 		return nil
 	}
 	// A file is given in its newest form, whatever other files have been. One that has no newer form needs no move.
-	isNewer := r.Role == File && offer.Differs(r.Path, v.Version)
+	isNewer := r.Role == File && offer.isNewer(r.Path, v.Version)
 	for _, read := range v.Reads {
-		if (read.Role != File || !isNewer) && (read.Path == anything || offer.Differs(read.Path, v.Version)) {
+		if (read.Role != File || !isNewer) && (read.Path == anything || offer.isNewer(read.Path, v.Version)) {
 			paths = append(paths, read.Path)
 		}
 	}

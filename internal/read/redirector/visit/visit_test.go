@@ -1,6 +1,7 @@
 package visit
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -51,10 +52,10 @@ func TestRecordedCommandsAreWholeAndFresh(t *testing.T) {
 			for _, tool := range tools {
 				o := run(tool, l.life, &current{}, *commands)
 				report := t.Logf
-				if o.mixed*10_000 > l.mixed*o.commands || o.stalest > l.stalest {
+				if o.mixed*10_000 > l.mixed*o.commands || o.stalest > l.stalest || l.name == "polls" && tool.width == 1 && o.renamed > 0 {
 					report = t.Errorf
 				}
-				report("%s: %d of %d mixed, and %d stale, by %v at most", tool.name, o.mixed, o.commands, o.stale, o.stalest.Round(second))
+				report("%s: %d of %d mixed, %d named twice, and %d stale, by %v at most", tool.name, o.mixed, o.commands, o.renamed, o.stale, o.stalest.Round(second))
 			}
 		})
 	}
@@ -74,7 +75,7 @@ func newClient(t *testing.T, overlaps bool) *client {
 }
 
 func (c *client) offer() Offer {
-	return Offer{c.newest, func(path string, _ uint64) bool { return path != "same/entry" }}
+	return Offer{c.newest, func(path string, _, _ uint64) bool { return path != "same/entry" }}
 }
 
 func (c *client) ask(after time.Duration, r Request) uint64 {
@@ -100,11 +101,50 @@ func TestAVisitMovesWhenNobodyCanTell(t *testing.T) {
 	c := newClient(t, true)
 	c.entry(0, "same")
 	c.newest++
+	c.want(2, c.entry(Moment, "same"))
 	c.want(2, c.entry(0, "a"))
 	c.newest++
 	c.want(2, c.entry(Pause-1, "a")) // another machine may be about to read its lists
 	c.want(2, c.ask(Pause, Request{Path: "a/list"}))
 	c.want(3, c.entry(Pause, "a"))
+}
+
+func TestAnIndexThatChangesWithoutItsEntryPointIsFresh(t *testing.T) {
+	c := newClient(t, true)
+	c.entry(0, "same")
+	c.newest++
+	c.want(2, c.ask(second, Request{Path: "same/list"}))
+}
+
+// askAtOnce returns the version that the first answer names.
+func (c *client) askAtOnce(repositories ...string) (named uint64) {
+	c.now = c.now.Add(2 * Pause)
+	var held []Request
+	for _, repository := range repositories {
+		r := Request{Path: repository + "/entry", Role: Entry, Overlaps: true}
+		if c.Visit = c.Ask(r, c.offer(), c.now); c.Holds(r) {
+			held = append(held, r)
+		}
+		named = cmp.Or(named, c.Named(r.Path, c.offer()))
+	}
+	for _, r := range held {
+		c.Visit = c.Take(r, c.now)
+	}
+	return named
+}
+
+func TestKnownAParallelClientsAnswersNameOneVersionFromItsFirstMove(t *testing.T) {
+	c := newClient(t, true)
+	c.askAtOnce("same", "a", "b")
+	c.newest++
+	var fault error
+	if named := c.askAtOnce("same", "a", "b"); named != c.Version {
+		fault = fmt.Errorf("it names versions %d and %d", named, c.Version)
+	}
+	c.newest++
+	c.want(3, c.askAtOnce("same", "a", "b"))
+	c.want(3, c.Version)
+	testbug.Known(t, "parallel-update-names-two-versions", fault)
 }
 
 func TestACommandForOtherRepositoriesIsNotSplit(t *testing.T) {
