@@ -55,13 +55,13 @@ class Run:
                     self.samples[host] = samples_in(text, offset, begin, end)
                 elif file.endswith(".log"):
                     self.logs[server] = text
-                else:
+                elif file.endswith(".trace"):
                     lines = [(int(w[0]) - offset, w[1], w[2:]) for w in map(str.split, text.splitlines()) if len(w) > 1 and w[0].isdigit()]
                     self.places[server] = [(t, w) for t, event, w in lines if event == "place"]
                     self.events[server] = by_version = collections.defaultdict(list)
                     for t, event, w in lines:
                         if begin < t < end and event != "place":
-                            by_version[int(w[0]) if w and "publisher" not in file else 0].append((t, event, w[1:]))
+                            by_version[int(w[0]) if w and w[0].isdigit() and "publisher" not in file else 0].append((t, event, w[1:]))
         for p in self.publishes:
             p.origin = {s: self.timeline(s, p) for s in self.events if s.endswith(":7000") and p.version in self.events[s]}
             p.command = {event: t - p.due for t, event, _ in reversed(self.events.get(publisher + ":publisher", {}).get(0, [])) if t >= p.due}
