@@ -1,122 +1,93 @@
 package mirror
 
 import (
+	"fmt"
+	"io"
+	"log"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
-// A watchedPeer is a mirror behind a front that counts the watermarks, and can leave them unanswered.
-type watchedPeer struct {
-	url     string
-	reports atomic.Int32
-	frozen  atomic.Bool
-}
-
-// startWatchedPeers returns a full jury, whose members are 10, 20, 30 and 40 ms away.
-func startWatchedPeers(t *testing.T, u *upstream) (peers []*watchedPeer, urls []string) {
-	for i := range peerWitnesses {
-		behind, peer := start(t, u.config()), &watchedPeer{}
-		peer.url = newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path != wire.PathWatermark {
-				http.NotFound(w, r)
-				return
+func TestSmallVersionsCostAMirrorNoRequestsForShreds(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
+		var asks, others atomic.Int64
+		holder := newDistantHolder(t, origin, func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+			switch r.URL.Path {
+			case wire.PathMoreShreds:
+				asks.Add(1)
+			case wire.PathWatch, wire.PathObjects:
+				others.Add(1)
 			}
-			if peer.reports.Add(1); peer.frozen.Load() {
-				<-r.Context().Done()
-				return
-			}
-			time.Sleep(time.Duration(i+1) * 10 * time.Millisecond)
-			proxyTo(behind.url).ServeHTTP(w, r)
-		})).URL
-		peers, urls = append(peers, peer), append(urls, peer.url)
-	}
-	return peers, urls
-}
-
-// burst publishes ten versions a second, and returns the longest that /latest has trailed a switch.
-func (r *running) burst(u *upstream, versions int) (longest time.Duration) {
-	for range versions {
-		r.await(u.publish(files{"file": {byte(r.version())}}))
-		began := time.Now()
-		if latest, err := (node{r.Mirror}).StockLatest(r.t.Context()); latest != r.version() {
-			r.t.Fatalf("at version %d /latest gives %d, %v", r.version(), latest, err)
+			return false
+		})
+		time.Sleep(time.Minute)
+		others.Store(0)
+		const versions = 60
+		var head uint64
+		for i := range versions {
+			head = origin.Publish(map[string]string{fmt.Sprint(i): string(noise(byte(i), 20_000))})
+			time.Sleep(20 * time.Millisecond)
 		}
-		longest = max(longest, time.Since(began))
-		time.Sleep(100*time.Millisecond - time.Since(began))
-	}
-	return longest
-}
-
-func TestInABurstOnlyTheQuickestPeersHearOfEachVersion(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		peers, urls := startWatchedPeers(t, u)
-		c := u.config()
-		m := start(t, c, urls...)
-		m.burst(u, 2*burstReports)
-		for _, peer := range peers {
-			peer.reports.Store(0)
-		}
-		began := time.Now()
-		if longest := m.burst(u, 20); longest > 25*time.Millisecond {
-			t.Errorf("/latest waited %v", longest)
-		}
-		for _, far := range peers[2:] {
-			if got, took := far.reports.Load(), time.Since(began); got > int32(took/peerReportEvery)+1 {
-				t.Errorf("a far peer had %d reports in %v", got, took)
-			}
-		}
-
-		peers[0].frozen.Store(true)
-		if longest := m.burst(u, 2); longest > 2*peerStandsBy+50*time.Millisecond {
-			t.Errorf("when the nearest froze, /latest waited %v", longest)
-		}
-		if longest := m.burst(u, 5); longest > 35*time.Millisecond {
-			t.Errorf("after that it waited %v", longest)
-		}
-		// A power cut in the burst is no reason to withhold /latest.
-		if bound, ok := m.witnesses.vouch(t.Context(), m.version()); !ok || bound != m.version() {
-			t.Errorf("at version %d the witnesses vouch for %d, %v", m.version(), bound, ok)
+		holder.await(head)
+		if asks.Load() > 0 || others.Load() > versions/4 {
+			t.Errorf("for %d versions it asked %d times about shreds, and %d for news or objects", versions, asks.Load(), others.Load())
 		}
 	})
 }
 
-func TestPeersThatMissedTheEndOfABurstVouchForNoBackup(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		peers, urls := startWatchedPeers(t, u)
-		freeze := func(frozen bool) {
-			for _, peer := range peers {
-				peer.frozen.Store(frozen)
-			}
-		}
-		m := start(t, u.config(), urls...)
-		m.burst(u, 2*burstReports)
-		freeze(true)
-		for !m.heardBy(u).Rising {
-			m.burst(u, 1)
-		}
-		freeze(false)
-		m.burst(u, 1)
-		backup := m.version()
-		for _, url := range urls { // as when they are in reach for a moment
-			must(wire.NewClient(url, http.DefaultClient).ReportWatermark(t.Context(), m.witnesses.ids(), wire.Watermark{Version: backup}))
-		}
-		freeze(true)
-		m.burst(u, 3)
-		freeze(false)
-		if _, ok := m.witnesses.vouch(t.Context(), backup); ok {
-			t.Errorf("they vouch for version %d, though /latest has given %d", backup, m.version())
-		}
+// slowBody is a reply that shares a link with others.
+type slowBody struct {
+	io.ReadCloser
+	link *rate.Limiter
+}
 
-		// Once the peers are back, the origin stands by again, and a reboot passes though the burst goes on.
-		for began := time.Now(); time.Since(began) < reportTimeout+2*burstEnds; time.Sleep(time.Second) {
-			m.burst(u, 1)
+func (b slowBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p[:min(len(p), b.link.Burst())])
+	time.Sleep(b.link.ReserveN(time.Now(), n).Delay() + time.Nanosecond) // see [spoiledBody.Read]
+	return n, err
+}
+
+func TestAMirrorSkipsThePushesThatItsLinkCannotCarry(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
+		const size, bytesPerSecond, every, versions = 4_000_000, 3_000_000, 800 * time.Millisecond, 14
+		link := rate.NewLimiter(bytesPerSecond, 16<<10)
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(origin.Nodes[0].URL)))
+		proxy.Transport, proxy.ErrorLog = http.DefaultClient.Transport, log.New(io.Discard, "", 0)
+		proxy.ModifyResponse = func(r *http.Response) error {
+			r.Body = slowBody{r.Body, link}
+			return nil
 		}
-		if _, ok := m.witnesses.vouch(t.Context(), m.version()); !ok {
-			t.Errorf("they don't vouch for the sound disk; the origin has %+v", m.heardBy(u))
+		holder := newDistantHolder(t, origin, func(_ int, w http.ResponseWriter, r *http.Request) bool {
+			proxy.ServeHTTP(w, r)
+			return true
+		})
+		time.Sleep(time.Minute)
+		var waiting sync.WaitGroup
+		defer waiting.Wait()
+		for i := range byte(versions) {
+			version, published := origin.Publish(map[string]string{"file": string(noise(i, size))}), time.Now()
+			waiting.Go(func() {
+				for holder.version() < version && time.Since(published) < time.Minute {
+					time.Sleep(20 * time.Millisecond)
+				}
+				// It finishes the transfer under way, and makes one more. Each takes a little over 1.5 s.
+				if took := time.Since(published); took > 4500*time.Millisecond {
+					t.Errorf("version %d took %v", version, took)
+				}
+			})
+			time.Sleep(every)
 		}
 	})
 }

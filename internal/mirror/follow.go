@@ -90,7 +90,7 @@ func (f *follower) keepsSuspects() bool { return len(f.lease.names) > 0 && f.owe
 
 // firstTarget chooses among the versions above the mirror's own.
 func (f *follower) firstTarget(ctx context.Context, state *bulletin.State) trust.SignedRoot {
-	if state.Newest.Version == state.Whole+1 || f.lastTook < joinAfter {
+	if len(f.board.TreesAfter(state.Whole)) <= 1 || f.lastTook < joinAfter {
 		return state.Newest
 	}
 	return f.versionToJoin(ctx)

@@ -53,5 +53,5 @@ func (l groupLog) Store(group []sequencer.Item) (release func(), err error) {
 }
 
 func (l groupLog) Append(command state.Command) (wait func() state.Result) {
-	return l.gateway.append(command)
+	return l.gateway.append(l.replica.pace(command))
 }

@@ -182,6 +182,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		func(ctx context.Context) { health.Watch(ctx, objects) },
 		r.patches.Run,
 		r.bundles.Run,
+		n.gateway.endSteps,
 		func(ctx context.Context) { r.enforceTakedowns(ctx, host.Dir) },
 		r.repair,
 		n.diskCheck.run,

@@ -131,9 +131,11 @@ func (r *registrar) checkIn(ctx context.Context, from control.Caller, report fle
 	if err == nil {
 		r.returner.answer(grant.Name, report, &advice)
 	}
-	advice.Newest = r.replica.board.State().Newest.Version
-	advice.Takedowns = r.replica.board.State().Takedowns.Serial
-	advice.Checkpoint = r.replica.board.State().Checkpoint.Position()
+	news := r.replica.board.State()
+	if !advice.Returned { // or the mirror would ask for a version in the middle of a step
+		news = news.Announced()
+	}
+	advice.Newest, advice.Takedowns, advice.Checkpoint = news.Newest.Version, news.Takedowns.Serial, news.Checkpoint.Position()
 	return advice, err
 }
 

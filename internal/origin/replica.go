@@ -116,7 +116,7 @@ func newReplica(c Config, dir string, objects *store.Store, health *disk.Health,
 		stageRefs: refkeeper.New(objects, refs.Stage), stageTrees: map[object.ID]stageTree{}, indexes: indexguard.New(filepath.Join(dir, indexesDirName)),
 		state: state.New(first), madeAt: map[uint64]uint64{}, expiries: make(chan struct{}, 1),
 	}
-	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Forecasts: r.patches.Forecasts(),
+	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Forecasts: r.patches.Forecasts(), Steps: make(chan bundle.Step, bundle.MaxSteps),
 		Log: log, Signer: func() trust.Signer { return view(r, (*state.State).Signer) }}
 	r.patches.Signer = r.bundles.Signer
 	r.loadLostKeys()
@@ -173,7 +173,7 @@ func (r *replica) Apply(index uint64, data []byte) (any, error) {
 		return nil, err
 	}
 	var result state.Result
-	r.change(index, func() {
+	edit := func() {
 		before := len(r.state.Roots())
 		segments := r.state.Record.Segments
 		head := r.state.Head().Version
@@ -187,7 +187,8 @@ func (r *replica) Apply(index uint64, data []byte) (any, error) {
 		if !adopted && command.Trees() != nil {
 			r.noteExpired(index)
 		}
-	})
+	}
+	r.inStep(command, func() { r.change(index, edit) })
 	return result, nil
 }
 

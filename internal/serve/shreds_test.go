@@ -25,7 +25,7 @@ func TestNoBundleHasAFileThatIsTakenDown(t *testing.T) {
 	s.publish(files{"first": "version"})
 	sum := object.Sum([]byte(bad))
 	s.order(trust.Order{File: sum, Objects: []object.ID{sum}, Versions: []uint64{1}})
-	maker := &bundle.Maker{Store: s.store, Board: s.board, Hub: hub, Log: slog.New(slog.DiscardHandler), Signer: func() trust.Signer { return s.signer }}
+	maker := &bundle.Maker{Store: s.store, Board: s.board, Hub: hub, Steps: make(chan bundle.Step, 1), Log: slog.New(slog.DiscardHandler), Signer: func() trust.Signer { return s.signer }}
 	var running sync.WaitGroup
 	running.Go(func() { maker.Run(t.Context()) })
 	t.Cleanup(running.Wait)
@@ -33,7 +33,10 @@ func TestNoBundleHasAFileThatIsTakenDown(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 
-	publish := sync.OnceFunc(func() { s.publish(files{"bad": bad, "sound": sound}) })
+	publish := sync.OnceFunc(func() {
+		s.publish(files{"bad": bad, "sound": sound})
+		maker.Push(bundle.Step{After: 1, Through: 2})
+	})
 	var note trust.SignedBundle
 	var content []byte
 	err := s.client.Shreds(t.Context(), wire.Subscription{ID: 1, Slots: 1}, func(kind wire.FrameKind, body []byte) error {

@@ -70,6 +70,10 @@ type Command struct {
 	MissedIDs map[string]uint64 `json:"missed_ids,omitempty"`
 	// Second needs [Version9].
 	Second *Second `json:"second,omitempty"`
+	// MidStep goes with publishes of which mirrors aren't told yet, and EndStep tells them.
+	// Neither changes the state. They need [Version9].
+	MidStep bool `json:"mid_step,omitempty"`
+	EndStep bool `json:"end_step,omitempty"`
 	// GrantSeen goes with Grant, and is as in [control.NewGrant].
 	GrantSeen *uint64 `json:"grant_seen,omitempty"`
 	// DropCheck goes with Drop, and counts from [Version9].

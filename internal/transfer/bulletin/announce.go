@@ -16,7 +16,8 @@ import (
 func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, nodes []byte) {
 	ctx, cancel := context.WithTimeout(ctx, w.Wait)
 	defer cancel()
-	s, _ := b.Wait(ctx, func(s *State) bool { return hasNews(s, w) }) // with no news, the answer is the present state
+	s, _ := b.Wait(ctx, func(s *State) bool { return hasNews(s.shownTo(w), w) }) // with no news, the answer is the present state
+	s = s.shownTo(w)
 	a = wire.Announcement{Root: s.Newest.Note, Whole: s.Whole, KeySeq: s.Chain.Seq(), Heartbeat: s.HeartbeatNote, MirrorsAt: s.MirrorsAt()}
 	a.Takedowns = s.Takedowns.Serial
 	announceCheckpoint(&a, s, w)
@@ -48,6 +49,14 @@ func (b *Board) Watch(ctx context.Context, w wire.Watch) (a wire.Announcement, n
 		return a, changed.patch
 	}
 	return a, changed.records
+}
+
+// shownTo returns the state that a watcher is told of. Only mirrors ask for nodes.
+func (s *State) shownTo(w wire.Watch) *State {
+	if w.Nodes {
+		return s.Announced()
+	}
+	return s
 }
 
 // hasNews reports whether s has what a watcher waits for. Every watcher waits for a

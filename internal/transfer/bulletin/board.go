@@ -71,6 +71,8 @@ type State struct {
 	savedTags []checkpoint.Tag
 	// undecided are the versions of which the origin can't yet say whether they will have a patch.
 	undecided []uint64
+	// held is the state before the news that is being held, if any is.
+	held *State
 	// Changed is closed when the Board has a later State.
 	Changed <-chan struct{}
 }

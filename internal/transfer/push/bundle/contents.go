@@ -22,18 +22,31 @@ func (c contents) equal(other contents) bool {
 	return c.version == other.version && c.takedowns == other.takedowns && slices.Equal(c.blobs, other.blobs)
 }
 
-// committed returns the contents for a version that the node holds: blobs that mirrors will lack, and that anyone may be given.
-func (m *Maker) committed(ctx context.Context, version uint64) contents {
-	blobs := m.Board.NewBlobs(version-1, version)
-	m.Board.PatchNote(ctx, version-1) // waits until it is known whether there will be one
-	note := m.Board.State().Patches.Between(version-1, version).Last()
-	if note.Version > 0 && !note.AllListed { // whatever its outcome, which nodes learn at different times
-		blobs = nil
+// committed returns the contents for a step: blobs that mirrors will lack, and that anyone may be given.
+func (m *Maker) committed(ctx context.Context, step Step) contents {
+	blobs := m.Board.NewBlobs(step.After, step.Through)
+	m.Board.PatchNote(ctx, step.After) // waits until it is known which versions will have one
+	var patched []object.ID
+	for _, note := range m.Board.State().Patches.Between(step.After, step.Through) {
+		if patched = append(patched, note.Files...); !note.AllListed { // whatever its outcome, which nodes learn at different times
+			blobs = nil
+		}
 	}
-	trees := m.Board.TreesAfter(version - 1)
-	return m.choose(ctx, version, blobs, note.Files, func(blob object.ID) bool {
+	trees := m.treesAfter(step.After)
+	return m.choose(ctx, step.Through, blobs, patched, func(blob object.ID) bool {
 		return m.Store.IsPublic(blob) && m.Store.IsNewIn(trees, blob) // mirrors have the others from a stage, or at another path
 	})
+}
+
+// treesAfter returns those of the versions above one, any of which may have made a blob public.
+func (m *Maker) treesAfter(version uint64) []object.ID {
+	const most = 1024
+	trees := m.Board.TreesAfter(version) // with any that the store has yet to commit, but of a group only the last
+	whole := m.Board.State().Whole
+	for _, root := range m.Store.VersionsBefore(whole+1, int(min(whole-min(whole, version), most))) {
+		trees = append(trees, root.Tree)
+	}
+	return trees
 }
 
 // expected guesses what committed will return, if a tree becomes that version.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/transfer/push/feed"
 )
 
 // spareCredit is for notes, and for months of frames that only show a lane to be alive.
@@ -18,20 +20,25 @@ var errFlood = errors.New("it has sent far more than its bundles hold")
 
 // A credit bounds what a feeder sends unasked, so that it can't fill the mirror's link.
 type credit struct {
-	mu     sync.Mutex
-	recent []uint64 // the bundles that have earned any
-	earned int      // by the last
-	left   int
+	mu       sync.Mutex
+	recent   []uint64 // the bundles that have earned any
+	earned   int      // by the largest of late
+	earnedAt time.Time
+	left     int
 }
 
-// earn allows for all of a bundle's shreds twice over, once. What is left of the bundle before it stays.
+// earn allows for all of a bundle's shreds twice over, once. What is left of the bundles that may still be arriving stays.
 func (c *credit) earn(b trust.Bundle) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !slices.Contains(c.recent, b.ID()) {
-		earned := 3*int(b.Size) + spareCredit
-		c.recent = append(c.recent[max(0, len(c.recent)+1-creditMemory):], b.ID())
-		c.earned, c.left = earned, min(c.left, c.earned)+earned
+	if slices.Contains(c.recent, b.ID()) {
+		return
+	}
+	c.recent = append(c.recent[max(0, len(c.recent)+1-creditMemory):], b.ID())
+	earned := 3*int(b.Size) + spareCredit
+	c.left = min(c.left, c.earned) + earned
+	if earned >= c.earned || time.Since(c.earnedAt) > feed.KeepFor {
+		c.earned, c.earnedAt = earned, time.Now()
 	}
 }
 

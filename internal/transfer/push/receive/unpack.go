@@ -25,50 +25,61 @@ var (
 // Unpack stores the objects that are pushed of the versions above after, up to and including through,
 // as they arrive. It returns once no more will come, and adds their sizes to fetched.
 //
+// A mirror whose link has let large bundles queue gives them up. A later version may have replaced their files, and asking skips those.
+//
 // The caller holds a lease and has begun a transfer on the board. Calls must not overlap.
 func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *atomic.Uint64) {
-	r.awaitBundle(ctx, through)
 	r.mu.Lock()
-	r.passed = through
-	arrivals := slices.Clone(r.arrivals)
+	r.target = through
 	r.mu.Unlock()
-	for _, a := range arrivals {
-		b := a.bundle.Note().Bundle
-		if b.IsSealed() || b.Version <= after || b.Version > through || r.hub.Void(b) || a.unpacked.Load() {
-			continue
-		}
-		if err := a.unpack(ctx, fetched); err != nil && ctx.Err() == nil {
+	behind := isBehind(r.board.State())
+	for a := r.next(ctx, after, through); a != nil; a = r.next(ctx, after, through) {
+		if b := a.bundle; behind && b.Version < through && b.Size >= tellingSize && a.underWay() && !a.halfCome() {
+			r.log.Debug("behind the push", "version", b.Version)
+			r.giveUp(a)
+		} else if err := a.unpack(ctx, fetched); err != nil && ctx.Err() == nil {
 			r.log.Debug("asking for the rest of a push", "version", b.Version, "error", err) // a full disk fails that too
 		}
 		a.unpacked.Store(ctx.Err() == nil)
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.passed = through
 }
 
-// awaitBundle gives a version's bundle a moment to have its key, if one is likely to. While its shreds
-// are arriving the key may be behind them, and asking for its objects would bring them twice.
-func (r *Receiver) awaitBundle(ctx context.Context, version uint64) {
+// next returns the oldest arrival to unpack, or nil. It gives the last version's bundle a moment to have its key, if one is
+// likely to. While its shreds are arriving the key may be behind them, and asking for its objects would bring them twice.
+func (r *Receiver) next(ctx context.Context, after, through uint64) *arrival {
 	timeout := time.NewTimer(headStart)
 	defer timeout.Stop()
-	for {
+	for ctx.Err() == nil {
 		r.mu.Lock()
-		fed := !r.missed && version > r.passed && slices.ContainsFunc(r.links, (*link).standing)
-		keyed := slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version >= version && !a.bundle.Note().IsSealed() })
+		expected := !r.missed && through > r.passed && slices.ContainsFunc(r.links, (*link).standing)
+		var oldest *arrival
+		for _, a := range r.arrivals {
+			b := a.bundle.Note().Bundle
+			expected = expected && (b.IsSealed() || b.Version < through)
+			wanted := !b.IsSealed() && b.Version > after && b.Version <= through && !r.hub.Void(b) && !a.unpacked.Load()
+			if wanted && (oldest == nil || b.Version < oldest.bundle.Version) {
+				oldest = a
+			}
+		}
 		heardKey := r.heardKey
 		r.mu.Unlock()
-		if keyed || !fed {
-			return
+		if oldest != nil || !expected {
+			return oldest
 		}
 		select {
 		case <-heardKey:
 		case <-ctx.Done():
-			return
 		case <-timeout.C:
-			if r.stopWaiting(version) {
-				return
+			if r.stopWaiting(through) {
+				return nil
 			}
 			timeout.Reset(demand.Tick)
 		}
 	}
+	return nil
 }
 
 // stopWaiting notes that a version had no bundle, unless one is arriving.
