@@ -17,6 +17,9 @@ import (
 // headStart is how long after its version a bundle may come: the origin announces first, and may then have yet to code.
 const headStart = 300 * time.Millisecond
 
+// behindAfter is about what a routine change takes to be pushed. A version that has waited longer has been queued.
+const behindAfter = time.Second
+
 var (
 	errIncomplete = errors.New("the rest of the bundle won't come")
 	errVoid       = errors.New("a takedown has come since the bundle was made")
@@ -30,9 +33,13 @@ var (
 // The caller holds a lease and has begun a transfer on the board. Calls must not overlap.
 func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *atomic.Uint64) {
 	r.mu.Lock()
-	r.target = through
+	if r.givenUp > 0 && after >= r.givenUp && after == r.target && r.fetched.Load() < tellingSize {
+		r.givenUp = 0 // a burst of small versions may never leave it idle
+	}
+	r.target, r.fetched = through, fetched
 	r.mu.Unlock()
-	behind := isBehind(r.board.State())
+	since := r.board.State().BehindSince
+	behind := !since.IsZero() && time.Since(since) > behindAfter
 	for a := r.next(ctx, after, through); a != nil; a = r.next(ctx, after, through) {
 		if b := a.bundle; behind && b.Version < through && b.Size >= tellingSize && a.underWay() && !a.halfCome() {
 			r.log.Debug("behind the push", "version", b.Version)
