@@ -2,7 +2,8 @@ package indexguard
 
 import (
 	"cmp"
-	"hash/maphash"
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"path"
 	"slices"
@@ -91,12 +92,16 @@ const (
 	reads
 )
 
-var seed = maphash.MakeSeed()
-
-func (k labelKind) of(path string) label { return label(maphash.String(seed, path)) + label(k) }
+// of gives the same label in every process, and nobody can find a path for a given one.
+func (k labelKind) of(path string) label {
+	var room [256]byte
+	sum := sha256.Sum256(append(room[:0], path...))
+	return label(binary.LittleEndian.Uint64(sum[:])) + label(k)
+}
 
 func (i *index) label() label {
-	return reads.of(i.Bases[len(i.Bases)-1]+"/"+i.Bases[0]) + label(maphash.Comparable(seed, i.content()))
+	top := i.content().top
+	return reads.of(i.Bases[len(i.Bases)-1]+"/"+i.Bases[0]+string(top[:])) + label(i.format)
 }
 
 type filing struct {

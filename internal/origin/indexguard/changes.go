@@ -40,12 +40,12 @@ const maxLinks = 40
 type spread struct {
 	*catalog
 	changes
-	reached  map[label]bool // the paths by which a reader may come to a change
-	stale    pathSet        // the symlinks that have changed, or whose ways have
-	unwalked []string       // of those, the ones that others may still depend on
+	reached  map[indexfile.Name]bool // the paths by which a reader may come to a change
+	stale    pathSet                 // the symlinks that have changed, or whose ways have
+	unwalked []string                // of those, the ones that others may still depend on
 }
 
-func newSpread(c *catalog) *spread { return &spread{catalog: c, reached: map[label]bool{}} }
+func newSpread(c *catalog) *spread { return &spread{catalog: c, reached: map[indexfile.Name]bool{}} }
 
 func (s *spread) add(c manifest.Change) {
 	s.all = append(s.all, indexfile.FileName(c.Path))
@@ -79,12 +79,12 @@ func (s *spread) tellWatchers(changed string) {
 // reach notes the indexes whose names lead through a path, or through one that leads on to it.
 func (s *spread) reach(start string) {
 	for queue := []string{start}; len(queue) > 0; queue = queue[1:] {
-		l := namesBeneath.of(queue[0])
-		if s.reached[l] {
+		name := pathName(queue[0])
+		if s.reached[name] {
 			continue
 		}
-		s.reached[l] = true
-		for index := range s.labelled(l) {
+		s.reached[name] = true
+		for index := range s.labelled(namesBeneath.of(queue[0])) {
 			s.suspects.add(index)
 		}
 		queue = slices.AppendSeq(append(queue, path.Dir(queue[0])), s.labelled(endsAt.of(queue[0])))

@@ -144,7 +144,7 @@ func (g *Guard) view(ctx context.Context, source Source, root object.ID) (v view
 		}
 		defer g.surveying.Release(1)
 		if known = g.latest.Load(); known == nil {
-			known = g.restore(ctx, source)
+			known = g.shelf.catalog()
 		}
 	}
 	if known != nil {

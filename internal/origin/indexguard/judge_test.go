@@ -17,6 +17,9 @@ import (
 	"strings"
 	"testing"
 
+	gocmp "github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -203,6 +206,22 @@ func (w world) restart(dir string) *Guard {
 	return g
 }
 
+// wantRestored checks that a catalog comes off the shelf as it went on.
+func wantRestored(t *testing.T, c *catalog) {
+	t.Helper()
+	s := &shelf{dir: t.TempDir()}
+	testrepo.Must(c, s.putCatalog(c))
+	got := s.catalog()
+	if got == nil || got.root != c.root || got.bytes != c.bytes || got.filed.Len() != c.filed.Len() {
+		t.Fatalf("got %v for the catalog%s", got, describe(c))
+	}
+	for m := range c.beneath("") {
+		if diff := gocmp.Diff(m, got.mark(m.path), gocmp.AllowUnexported(mark{}, index{}), cmpopts.EquateEmpty()); diff != "" {
+			t.Fatal(diff)
+		}
+	}
+}
+
 // Each step is compared, carried over others' publishes as in a rebase, or continued as a landing is. Faulty trees
 // land too, as with --allow-missing. Every size from which the guard takes a shortcut is so small that it does.
 func TestTheGuardAgreesWithAJudgeThatHasNoCache(t *testing.T) {
@@ -241,7 +260,8 @@ func TestTheGuardAgreesWithAJudgeThatHasNoCache(t *testing.T) {
 				}
 			case 1, 2:
 				testrepo.Must(dir, guard.Warm(ctx, w.source(), head))
-				kept, fresh := testrepo.Must(guard.view(ctx, w.source(), head)), testrepo.Must(guard.survey(ctx, w.source(), head))
+				kept, fresh := testrepo.Must(guard.view(ctx, w.source(), head)), testrepo.Must(New("").survey(ctx, w.source(), head))
+				wantRestored(t, kept.catalog)
 				if len(w.takenDown) == 0 && describe(kept.catalog) != describe(fresh.catalog) { // which may know what one held
 					t.Fatalf("seed %d: the catalog is%s\nand a survey finds%s\nin%s", seed, describe(kept.catalog), describe(fresh.catalog), w.show(object.ID{}, head))
 				}

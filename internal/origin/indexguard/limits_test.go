@@ -45,7 +45,8 @@ func (m *memory) wantCheap(t *testing.T, g *Guard, what string, before, after ob
 
 func TestWorkDoesNotFollowTheNumberOfRepositories(t *testing.T) {
 	t.Parallel()
-	m, guard := newMemory(), New("")
+	m, dir := newMemory(), t.TempDir()
+	guard := New(dir)
 	repositories := func(count, build int) map[string]manifest.Entry {
 		entries := map[string]manifest.Entry{"news": m.file(fmt.Sprint(build))}
 		for i := range count {
@@ -60,6 +61,7 @@ func TestWorkDoesNotFollowTheNumberOfRepositories(t *testing.T) {
 	root := m.setAll(t, object.ID{}, repositories(2000, 1))
 	testrepo.Must(root, guard.Warm(t.Context(), m.source(), root))
 	m.wantCheap(t, guard, "an update", root, m.setAll(t, root, repositories(1, 2)), 10, 400)
+	m.wantCheap(t, New(dir), "an update after a restart", root, m.setAll(t, root, repositories(1, 2)), 10, 400)
 }
 
 func TestAFixReadsNoListEvenAfterARestart(t *testing.T) {

@@ -17,6 +17,8 @@ type listing struct {
 	paths  indexfile.Names
 }
 
+var seed = maphash.MakeSeed()
+
 func pathName(name string) indexfile.Name { return indexfile.Name(maphash.String(seed, name)) }
 
 func (l listing) has(name string) bool { return l.paths.Has(pathName(name)) }

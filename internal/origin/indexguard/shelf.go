@@ -14,13 +14,11 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/distro/indexfile"
-	"github.com/harborline/slipway/internal/format/object"
 )
 
 const (
-	// shelfFormat ends each file's name. It must change with what a parser makes of any file, and with what has a mark.
+	// shelfFormat ends each file's name. It must change with what a parser makes of any file, and with how marks are made.
 	shelfFormat = ".5"
-	marksFile   = "marks" + shelfFormat
 	// maxShelfBytes has room for over a thousand of Debian's lists.
 	maxShelfBytes = 1 << 30
 	// shelfGrace is how long a summary stays that the head has no use for, since a request or a stage may.
@@ -106,12 +104,6 @@ func (s *shelf) size(key content) int {
 		return 0
 	}
 	return int(info.Size())
-}
-
-// savedMarks has the paths of a tree's marks, which spares a walk through all of it.
-type savedMarks struct {
-	Root  object.ID
-	Paths []string
 }
 
 // tidy keeps or deletes some files by name, and deletes the others once they have had their time.

@@ -37,29 +37,3 @@ func (m *move) walk(ctx context.Context, dir string, id object.ID) {
 		}
 	}
 }
-
-// restore returns the catalog of the tree whose marks are on the shelf, or nil.
-func (g *Guard) restore(ctx context.Context, source Source) *catalog {
-	var saved savedMarks
-	if _, found := g.shelf.get(marksFile, &saved); !found {
-		return nil
-	}
-	m := view{g, source, newCatalog()}.newMove(saved.Root)
-	f := m.next.finder(ctx)
-	for _, path := range saved.Paths {
-		dir, name := manifest.Split(path)
-		folder, err := f.folder(dir)
-		if err != nil {
-			return nil
-		}
-		entry, err := f.tree().Child(ctx, folder.Entry, name)
-		if err != nil {
-			return nil
-		}
-		m.place(path, entry)
-	}
-	if m.run(ctx) != nil {
-		return nil
-	}
-	return m.next.catalog
-}

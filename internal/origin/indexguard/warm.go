@@ -52,14 +52,14 @@ func (g *Guard) surveyAgain(ctx context.Context, source Source, root object.ID) 
 	return v, err
 }
 
-// save shelves the tree's marks once more paths have changed than there are of those, so that its work too follows the changes.
+// save shelves the catalog once more paths have changed than it has marks, so that its work too follows the changes.
 func (v view) save(ctx context.Context) error {
 	w := &v.warming
 	isDue := w.saved == nil || (w.saved.root != v.root && v.moved-w.saved.moved >= v.marks.Len()) || time.Since(w.savedAt) >= saveInterval
 	if isWhole := v.damage == nil; v.shelf.dir == "" || !isWhole || !isDue {
 		return nil
 	}
-	keeps := map[string]bool{marksFile: true}
+	keeps := map[string]bool{catalogFile: true}
 	for _, kind := range []labelKind{shelved, unread} {
 		for path := range v.labelled(kind.of("")) {
 			for _, i := range v.mark(path).indexes {
@@ -69,11 +69,7 @@ func (v view) save(ctx context.Context) error {
 	}
 	err := v.shelf.tidy(keeps)
 	if err == nil && (w.saved == nil || w.saved.root != v.root) {
-		saved := savedMarks{Root: v.root}
-		for m := range v.beneath("") {
-			saved.Paths = append(saved.Paths, m.path)
-		}
-		err = v.shelf.put(marksFile, saved, nil)
+		err = v.shelf.putCatalog(v.catalog)
 	}
 	if err == nil {
 		w.saved, w.savedAt = v.catalog, time.Now()
