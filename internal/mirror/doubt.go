@@ -20,7 +20,7 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 	asked := sync.OnceFunc(func() { close(m.floor.asked) })
 	defer asked()
 	if m.floor.whyInDoubt(m.version()) == nil {
-		m.raiseWatermark(m.version())
+		m.raiseWatermark(max(m.version(), m.floor.told.Load())) // a report leaves before its commit
 		return
 	}
 	held := m.version()
@@ -109,11 +109,24 @@ func (m *Mirror) latest() (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	told := min(version, m.floor.told.Load())
+	told := min(version, m.toldVersion())
 	if told < version && (told == 0 || told < m.floor.possible.Load()) {
 		return 0, errUntold(version)
 	}
 	return told, nil
+}
+
+// toldVersion returns the newest version on the disk that enough witnesses know of, or 0.
+// They may know of one whose commit failed, or that has expired.
+func (m *Mirror) toldVersion() uint64 {
+	told := m.floor.told.Load()
+	if newest, _ := m.store.Newest(); newest.Version <= told {
+		return newest.Version
+	}
+	for _, root := range m.store.VersionsBefore(told+1, 1) {
+		return root.Version
+	}
+	return 0
 }
 
 func errUntold(version uint64) error {

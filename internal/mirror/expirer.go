@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,7 +15,7 @@ import (
 )
 
 // expirer keeps each version that the mirror has served for its retention,
-// counted from when the mirror moved on, and then expires it. The store says
+// counted from when the mirror and its /latest moved on, and then expires it. The store says
 // which versions exist; losing a save of the ledger only gives them longer.
 type expirer struct {
 	store *store.Store
@@ -24,6 +25,8 @@ type expirer struct {
 	tagged func(version uint64) bool
 	// awaitsRecovery reports whether this may be the last copy of an acknowledged version.
 	awaitsRecovery func(version uint64) bool
+	// told is the version that /latest names, or 0. It trails the newest until the witnesses have heard of that.
+	told func() uint64
 	// expiries counts the versions expired since the process began.
 	expiries atomic.Uint64
 
@@ -32,6 +35,7 @@ type expirer struct {
 
 	mu sync.Mutex
 	retentionState
+	lastTold uint64 // at the last advance
 }
 
 type retentionState struct {
@@ -52,6 +56,7 @@ func openExpirer(s *store.Store) (*expirer, error) {
 	k := &expirer{store: s, wake: make(chan struct{}, 1), clock: readUptime, pages: pages, retentionState: state}
 	k.tagged = func(uint64) bool { return false }
 	k.awaitsRecovery = k.tagged
+	k.told = func() uint64 { return 0 }
 	held := s.VersionNumbers()
 	k.Ledger.Terms = slices.DeleteFunc(k.Ledger.Terms, func(t retention.Term) bool {
 		_, found := slices.BinarySearch(held, t.Version)
@@ -152,7 +157,11 @@ func (k *expirer) tickInterval() (every time.Duration, counting bool) {
 
 func (k *expirer) advance(elapsed time.Duration) error {
 	k.mu.Lock()
+	told := k.told()
+	k.Ledger.RestartBetween(cmp.Or(k.lastTold, told), told) // /latest may have named any of them since
 	k.Ledger.Advance(elapsed)
+	k.Ledger.Restart(told)
+	k.lastTold = told
 	k.Ledger.Spare(k.tagged)
 	due := k.Ledger.Due()
 	k.mu.Unlock()

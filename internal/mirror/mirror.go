@@ -203,6 +203,7 @@ func (m *Mirror) Serve(ctx context.Context, listener net.Listener) error {
 	if err := m.expirer.beginServing(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	m.expirer.told = m.toldVersion
 	m.server = serve.New(serve.Config{
 		Store: m.store, Board: m.board, Node: node{m}, Informed: m.informed, Hub: m.hub, Fence: m.pendingFence, OnFence: m.takeFence, Logger: m.log,
 		Withholds: func() error { return m.meter.Standing().Refusal() },

@@ -670,3 +670,31 @@ func TestAHeartbeatEndsTheDoubtOfAMirrorWhoseSpareSourceIsDown(t *testing.T) {
 		m.expect("/latest", http.StatusOK, []byte("1\n"))
 	})
 }
+
+func TestTheRetentionOfWhatLatestNamesBeginsWhenItMovesOn(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		u.retention = 10 * time.Second
+		m := start(t, u.config())
+		m.await(u.publish(files{"file": {1}}))
+		u.refuse(wire.PathWatermark)
+		m.await(u.publish(files{"file": {2}}))
+		m.await(u.publish(files{"file": {3}}))
+		time.Sleep(3 * u.retention)
+		m.expect("/latest", http.StatusOK, []byte("1\n"))
+		if held := m.store.VersionNumbers(); !slices.Equal(held, []uint64{1, 3}) {
+			t.Fatalf("while /latest gives 1 it holds %v", held)
+		}
+		u.intercept.Store(nil)
+		for m.toldVersion() == 1 {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(u.retention - time.Millisecond)
+		if held := m.store.VersionNumbers(); len(held) != 2 {
+			t.Errorf("just within the retention it holds %v", held)
+		}
+		time.Sleep(3 * time.Second)
+		if held := m.store.VersionNumbers(); len(held) != 1 {
+			t.Errorf("after the retention it holds %v", held)
+		}
+	})
+}

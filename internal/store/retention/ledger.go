@@ -129,6 +129,13 @@ func (l *Ledger) Restart(version uint64) {
 	}
 }
 
+// RestartBetween is Restart for the versions from first up to, but not including, end.
+func (l *Ledger) RestartBetween(first, end uint64) {
+	for i, _ := l.search(first); i < len(l.Terms) && l.Terms[i].Version < end; i++ {
+		l.Restart(l.Terms[i].Version)
+	}
+}
+
 // sum adds two durations that aren't negative, and stops at Forever.
 func sum(a, b time.Duration) time.Duration { return a + min(b, Forever-a) }
 
