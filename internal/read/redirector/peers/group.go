@@ -72,7 +72,7 @@ type change struct {
 // New returns a group. It answers nothing until [Group.Run] has begun.
 func New(c Config) *Group {
 	g := &Group{
-		floor: c.Floor, ledger: newLedger(), log: &visitLog{path: c.VisitsFile}, node: rand.Uint64(), links: newLinks(c),
+		floor: c.Floor, ledger: newLedger(), log: newVisitLog(c.VisitsFile), node: rand.Uint64(), links: newLinks(c),
 		caughtUp: make(chan struct{}), waiting: map[Key][]*change{},
 	}
 	g.log.replay(g.ledger)

@@ -8,8 +8,16 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/harborline/slipway/internal/base/durable"
 	"github.com/harborline/slipway/internal/read/redirector/visit"
+)
+
+// Flushes come syncsASecond times at most, or syncBurst at once. Each holds up a thread, and more would slow a crowd's packages.
+const (
+	syncsASecond = 50
+	syncBurst    = 20
 )
 
 // A visitLog has the last few minutes' writes in two files, so that visits outlast a restart of a lone redirector, or of all.
@@ -28,6 +36,13 @@ type visitLog struct {
 	// written counts the writes, of which the first synced are on the disk.
 	written, synced uint64
 	syncing         sync.Mutex
+	// due is when the next flush may begin.
+	due  time.Time
+	pace *rate.Limiter
+}
+
+func newVisitLog(path string) *visitLog {
+	return &visitLog{path: path, pace: rate.NewLimiter(syncsASecond, syncBurst)}
 }
 
 // A logged record's ages count from At.
@@ -82,8 +97,12 @@ func (l *visitLog) append(r record) {
 // sync returns once every earlier write is on the disk. Calls that wait together share one flush.
 func (l *visitLog) sync() {
 	l.mu.Lock()
-	wanted := l.written
+	if now := time.Now(); !now.Before(l.due) {
+		l.due = now.Add(l.pace.ReserveN(now, 1).DelayFrom(now))
+	}
+	wanted, due := l.written, l.due
 	l.mu.Unlock()
+	time.Sleep(time.Until(due))
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
 	if l.synced >= wanted {

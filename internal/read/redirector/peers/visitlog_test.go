@@ -63,3 +63,30 @@ func TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion(t *testing.T) {
 		running.Wait()
 	})
 }
+
+func TestACrowdSharesItsSyncs(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		log := newVisitLog(filepath.Join(t.TempDir(), "visits"))
+		defer log.close()
+		var crowd sync.WaitGroup
+		flushes := map[uint64]bool{}
+		for key := range Key(1000) {
+			log.append(record{Key: key})
+			began := time.Now()
+			crowd.Go(func() {
+				log.sync()
+				log.syncing.Lock()
+				defer log.syncing.Unlock()
+				flushes[log.synced] = true
+				if waited := time.Since(began); log.synced <= uint64(key) || waited > time.Second/syncsASecond+time.Millisecond || key < syncBurst && waited > 0 {
+					t.Errorf("write %d waited %v, and %d are on the disk", key, waited, log.synced)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		crowd.Wait()
+		if len(flushes) > syncsASecond+syncBurst+1 {
+			t.Errorf("it flushed %d times in a second", len(flushes))
+		}
+	})
+}
