@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # host.sh NAME WORK RESULTS AT PLAN: one host's part in a plan. Run it on every host, with the same Unix time AT.
 # Each line of the plan is "SECONDS STEP ARGUMENT...", and begins when the seconds of those before it have passed.
-# Beside this script are hosts.txt, mirrors.txt, programs/, and in setups/ the folders that `slipway init` wrote.
+# Beside this script are hosts.txt, mirrors.txt, programs/, and in setups/ the folders that `slipway init` wrote and peers.secret.
 name=$1 root=$2 results=$3 at=$4 plan=$5
 cd "$(dirname "$0")" || exit
 here=$PWD lab=$PWD/programs/slipway-lab
@@ -30,7 +30,7 @@ start() { # PORT
   local args url mbit kind
   case $1 in
   7000) args=(origin --config "setups/$setup/origin-$((node - 1)).toml") ;;
-  8000) args=(redirector $(printf -- '--peer %s ' $redirectors)) ;;
+  8000) args=(redirector --peer-secret setups/peers.secret $(printf -- '--peer %s ' $redirectors)) ;;
   *)
     read -r url mbit _ kind _ < <(grep "//$name:$1 " mirrors.txt)
     args=(mirror --advertise "$url" --key "$work/$1.key")

@@ -5,6 +5,7 @@ from traces import *
 
 run = Run(sys.argv[1])
 publishes = [p for p in run.publishes if p.pairs and sys.argv[2:] in ([], [p.pairs[0].change])]
+publishes = publishes[::len(publishes) // 101 + 1]  # a storm has thousands
 pairs = [x for p in publishes for x in p.pairs]
 mean = lambda values: sum(values) / max(len(values), 1)
 group = lambda x: f"{x.mbit} " + ("holder" if x.holder else x.kind)
