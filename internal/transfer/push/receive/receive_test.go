@@ -340,36 +340,39 @@ func TestAHolderThatPassesNothingOnTakesOnlyItsShareFromTheOrigin(t *testing.T) 
 }
 
 // starve gives a server an uplink that sends one write at a time, of so many bytes a second.
-func starve(s *server, rate float64) {
-	turn := make(chan struct{}, 1)
+// A change of the rate that it returns holds for the writes that are waiting too.
+func starve(s *server, bytesPerSecond int64) *atomic.Int64 {
+	turn, rate := make(chan struct{}, 1), new(atomic.Int64)
+	rate.Store(bytesPerSecond)
 	s.tamper.Store(new(func(ctx context.Context, frames []byte) {
 		select {
 		case turn <- struct{}{}:
-			time.Sleep(time.Duration(float64(len(frames)) / rate * float64(time.Second)))
+			time.Sleep(time.Duration(len(frames)) * time.Second / time.Duration(rate.Load()))
 			<-turn
 		case <-ctx.Done():
 		}
 	}))
+	return rate
 }
 
 // starvedGroup returns six holders whose uplinks are slow, and the origin that feeds them.
-func starvedGroup(w *world) (origin *server, holders []*server) {
+func starvedGroup(w *world) (origin *server, holders []*server, uplinks []*atomic.Int64) {
 	origin = w.start()
 	for range 6 {
 		holders = append(holders, w.start())
 	}
 	plan := fleet.Plan{Holders: planned(1, holders...)}
 	for i, holder := range holders {
-		starve(holder, 60e3)
+		uplinks = append(uplinks, starve(holder, 60e3))
 		plan.Self = plan.Holders[i].Place
 		w.follow(holder, plan, origin)
 	}
-	return origin, holders
+	return origin, holders, uplinks
 }
 
 func TestHoldersWhoseUplinksAreAllStarvedFinishTheirPush(t *testing.T) {
 	simulate(t, func(w *world) {
-		origin, holders := starvedGroup(w)
+		origin, holders, _ := starvedGroup(w)
 		var sent atomic.Int64
 		origin.tamper.Store(new(func(_ context.Context, frames []byte) { sent.Add(int64(len(frames))) }))
 		ids := w.push(2, w.online, origin)
@@ -384,13 +387,13 @@ func TestHoldersWhoseUplinksAreAllStarvedFinishTheirPush(t *testing.T) {
 
 func TestAStarvedHolderGivesUpWhenItsFellowsAllButStop(t *testing.T) {
 	simulate(t, func(w *world) {
-		origin, holders := starvedGroup(w)
+		origin, holders, uplinks := starvedGroup(w)
 		ids := w.push(2, w.online, origin)
 		time.Sleep(12 * time.Second)
-		for _, fellow := range holders[1:] {
-			starve(fellow, 5e3)
+		for _, fellow := range uplinks[1:] {
+			fellow.Store(5e3)
 		}
-		if held, took := w.unpack(holders[0], 2, ids); held == len(ids) || took > 20*time.Second {
+		if held, took := w.unpack(holders[0], 2, ids); held == len(ids) || took > 12*time.Second {
 			w.Errorf("%d of %d objects came in %v", held, len(ids), took)
 		}
 	})
