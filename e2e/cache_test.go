@@ -58,9 +58,12 @@ func TestACacheFetchesAnUnchangedPackageOnce(t *testing.T) {
 			m := managers[name]
 			need(t, append(m.programs, "nginx", "curl")...)
 			s := newLoneSite(t, time.Hour)
-			s.addMirrorBehindCache()
+			cache := s.addMirrorBehindCache()
 			s.sh("mkdir root")
 			m.setUp(s)
+			// Unless it is named, a list leaves the cache out whenever it answers well after the origin.
+			suite := map[string]string{"apt": "--suite stable --component main"}[name]
+			s.setup("%s harborline --path repo %s --unsigned --offline --mirror %s", name, suite, cache)
 			m.publish(s, 1)
 			const versions = 20
 			for version := range versions {

@@ -62,7 +62,8 @@ func TestAnUnsignedSourceTakesNoForgedPackage(t *testing.T) {
 func TestDnfPassesOverAForgedIndex(t *testing.T) {
 	forEachDnf(t, func(t *testing.T, m manager, _ string) {
 		s := m.site(t, time.Hour)
-		s.setup("dnf harborline --path repo --unsigned --mirror %s --mirror %s", newForger(s, m).URL, s.mirrors[0])
+		// The forger asks the origin, so that never answers much later, which would leave it out of the list.
+		s.setup("dnf harborline --path repo --unsigned --mirror %s --mirror %s", newForger(s, m).URL, s.origin.Repo.OriginURLs()[0])
 		m.wantInstall(s, 1)
 	})
 }
