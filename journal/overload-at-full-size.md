@@ -7,3 +7,52 @@ Six to sixteen mirrors on one machine show a push that collapses, and a first co
 1. Where do the other 300 s of a cold start go? On one machine mirrors copy twice as fast.
 2. Where does the time go at 70 small publishes a second, and at 10 MB each second, before and after the changes?
 3. Does a routine publish stay as quick, and does an origin in three regions meet its targets?
+
+## The method
+
+[The scripts](experiments/full-size) of [the earlier tables](where-the-time-goes.md), with the layout `overload`: 200 mirrors of the Internet fleet on 101 VMs with 256 cores, CUBIC and 1,500-byte packets.
+There are 48 gigabit relays, 12 gigabit leaves, 108 mirrors on 100 Mbit/s and 32 on 10. Half of the 168 fast ones are in `asia`. The origin has three nodes side by side, and clients open 32,000 sessions an hour.
+The tree has 2 million files, of which a mirror fetches 2.2 GB. A model ran everything.
+
+**Less than full size:** the files have a tenth of the stand-in's bytes, and there are 200 mirrors, not 600. The VMs' network is tunnelled, which takes over half of a relay's CPU, and their processors differ by up to two times.
+
+| The limit, s | | How it is counted |
+|---|---|---|
+| A routine publish of 10 MB | 1.1 | [As before](where-the-time-goes.md#the-limit). One each second fills 85% of a 100 Mbit/s link. |
+| A storm: 32 publishers add 20 kB each without pause | 0.5 | The acknowledgement's 0.3, and the path. It fills a sixth of that link. |
+| A cold start | 175 | 2.2 GB at 100 Mbit/s |
+
+## The first table: `cb1405f5`
+
+Times are in s, at the 168 fast mirrors. A phase has three: when half of the machines had finished it, when 90% had, and when the last had. Each is the median over the publishes.
+
+| | Routine: 14, 4 s apart | One each second: 40 | Storm: 3,124, 104 a second | Cold start |
+|---|---|---|---|---|
+| **Took: p50; p99** | **1.41; 1.74** | **1.51; 6.60** | **18.6; over 50** | **The last: 577** |
+| The limit | 1.1 | 1.1 | 0.5 | 175 |
+| Committed and acknowledged | 0.28 | 0.29 | 0.29 | |
+| The mirror has heard of it | 0.36, 0.41, 0.61 | 0.41, 0.50, 0.69 | 0.34, 0.43, 0.52 | |
+| First shred | 0.33, 0.35, 0.37 | 0.38, 0.75, 1.42 | 0.41, 1.12, 7.13 | |
+| Last shred | 1.24, 1.33, 1.43 | 1.31, 1.87, 2.43 | One pair in eight had enough | |
+| Stored | 1.36, 1.49, 1.71 | 1.45, 2.08, 4.99 | One pair in 280 | |
+| **A reader is served** | **1.42, 1.55, 1.77** | **1.52, 2.55, 7.54** | **20.0, 25.6, never** | **564, 575, 577** |
+| *A 100 Mbit/s mirror's time up to the 90%* | | | | |
+| Waiting for the origin and the path | 21% | 20% | 1% | |
+| Receiving shreds | 61% | 39% | 0.2% | |
+| Computing: decoding and storing | 7% | 5% | 0 | |
+| Asking, or waiting for a later version | 3% | 6% | 77% | |
+| On disk; done, and waiting for others | 0.4%; 7% | 0.2%; 30% | 0; 22% | |
+| *Cores up to the 90%: user; kernel; stolen; waiting for the disk; idle* | | | | |
+| Holders' hosts (for the cold start, `asia`'s gigabit ones), % | 17; 43; 9; 0.2; 31 | 21; 56; 12; 0.1; 12 | 31; 33; 7; 0.1; 29 | 21; 23; 3; 0.1; 54 |
+| Hosts of three 100 Mbit/s mirrors, % | 19; 41; 3; 0.5; 37 | 18; 49; 2; 0.2; 31 | 13; 23; 1; 0.1; 64 | 23; 32; 2; 0.2; 42 |
+| Such a host receives, MB/s of 37 | 24 | 36 | 7 | 12 |
+| A relay's open files: median; most | 771; 978 | 704; 923 | 2,550; 4,783 | |
+| The origin's copies | 4.5 | 4.4 | 10.4 | 4.3 |
+| *Why the slowest 1% were last* | A slower machine: 75% had lost over 15% of their time | `asia`'s, and 62% had left the push | Holders in `us` that had not caught up 30 s after the last publish | All ended together |
+
+None of 1,583 client sessions failed.
+
+- **The quiet publish is at 1.3 times its limit.** We leave it alone.
+- **In the storm machines mostly waited.** Mirrors heard of each version in 0.3 s, and then served one in 550. So the fault is in how they coordinate.
+- **One each second is at the links' limit,** and a mirror that slips once loses the push and falls seconds behind.
+- **In the cold start the links were a third full and the hosts half idle,** and each region moved at one pace.
