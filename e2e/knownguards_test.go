@@ -35,7 +35,7 @@ func TestKnownAKeyThatACheckPrintsIsHidden(t *testing.T) {
 	testbug.Known(t, "v5-20-key-in-variable-is-printed", unless(shown, "hidden"))
 }
 
-func TestKnownADryRunJudgesAnIndexThatIsAHardLinkInATar(t *testing.T) {
+func TestADryRunJudgesAnIndexThatIsAHardLinkInATar(t *testing.T) {
 	need(t, "tar")
 	s := newLoneSite(t, time.Hour)
 	const folder = "dists/stable/main/binary-amd64/"
@@ -45,7 +45,6 @@ func TestKnownADryRunJudgesAnIndexThatIsAHardLinkInATar(t *testing.T) {
 	byHash := fmt.Sprintf("%sby-hash/SHA256/%x", folder, sha256.Sum256([]byte(list)))
 	s.write("next/"+byHash, list)
 	s.sh("cd next; ln %s %sPackages; tar -cf ../next.tar %[1]s %[2]sPackages", byHash, folder)
-	out := s.sh("slipway publish --tar next.tar --base 1 --dry-run >/dev/null 2>&1 && echo passed || echo refused")
+	s.wantExit(3, "pool/b.deb", "slipway publish --tar next.tar --base 1 --dry-run")
 	s.wantExit(3, "pool/b.deb", "slipway publish --tar next.tar --base 1")
-	testbug.Known(t, "dry-run-passes-a-tars-hard-linked-index", unless(out, "refused"))
 }

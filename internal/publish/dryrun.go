@@ -51,11 +51,13 @@ type dryRunSink struct {
 	// indexes uploads the files that the origin must read to judge the request. No version has them, so no reader gets them.
 	indexes manifest.Sink
 	dates   *indexDates
+	// linked are the files that have an index's name elsewhere.
+	linked map[string]bool
 }
 
 // forFile returns the sink for one file. A stage's indexes are judged only when it lands.
 func (s dryRunSink) forFile(path, stage string) manifest.Sink {
-	if stage != "" || !indexfile.MayBeRead(path) {
+	if stage != "" || (!indexfile.MayBeRead(path) && !s.linked[path]) {
 		return s.Sink
 	}
 	return manifest.PutFunc(func(o object.Object) error { return cmp.Or(s.Put(o), s.indexes.Put(o)) })

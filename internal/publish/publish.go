@@ -288,7 +288,9 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 			indexes := p.newUploader(ctx, attempt, work, begin)
 			var counting *uploader
 			d.estimate, counting = p.newEstimate(ctx, work, begin)
-			d.newSink = func() manifest.Sink { return dryRunSink{counting.newBatcher(), indexes.newBatcher(), dates} }
+			d.newSink = func() manifest.Sink {
+				return dryRunSink{Sink: counting.newBatcher(), indexes: indexes.newBatcher(), dates: dates}
+			}
 			if err := p.fill(ctx, from, d, begin); err != nil {
 				return err
 			}

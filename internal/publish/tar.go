@@ -84,6 +84,10 @@ func (p *Publisher) hashTar(ctx context.Context, a *archive, newSink func() mani
 	queue := newHashQueue(ctx, p.build)
 	for range workcopy.Workers() {
 		sink := newSink()
+		if s, dryRun := sink.(dryRunSink); dryRun {
+			s.linked = a.linkedIndexes
+			sink = s
+		}
 		hashers.Go(func() error { return queue.hash(sink, into, &p.Progress.read) })
 	}
 	hashers.Go(func() error {

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/internal/base/pathlist"
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/publish/workcopy"
 )
@@ -33,6 +34,8 @@ type tarScan struct {
 	anyOpen, anyClosed bool
 	// linkTargets are the excluded members whose content a hard link publishes.
 	linkTargets map[string]bool
+	// linkedIndexes are the members to which a hard link gives an index's name.
+	linkedIndexes map[string]bool
 }
 
 func (s *tarScan) firstPass(ctx context.Context, r io.Reader) error {
@@ -81,12 +84,12 @@ func (s *tarScan) keepIgnoreFile(dir string, m member, content io.Reader) error 
 	return err
 }
 
-// findLinkTargets reads the tar once more, if a hard link could lead to an excluded member.
+// findLinkTargets reads the tar once more, if it has hard links.
 func (s *tarScan) findLinkTargets(ctx context.Context, r io.Reader) error {
 	if !s.hardLinks {
 		return nil
 	}
-	s.linkTargets = map[string]bool{}
+	s.linkTargets, s.linkedIndexes = map[string]bool{}, map[string]bool{}
 	links := s.filter()
 	targets := s.filter()
 	return walkTar(ctx, r, func(header *tar.Header, _ uint64, content io.Reader) error {
@@ -98,6 +101,9 @@ func (s *tarScan) findLinkTargets(ctx context.Context, r io.Reader) error {
 		targetExcluded, err := targets.Excludes(m.Target, false)
 		if targetExcluded && !linkExcluded {
 			s.linkTargets[m.Target] = true
+		}
+		if !linkExcluded && indexfile.MayBeRead(m.path) {
+			s.linkedIndexes[m.Target] = true
 		}
 		return errors.Join(linkErr, err)
 	})

@@ -1,6 +1,6 @@
 # A dry run passes a tar's hard-linked index
 
-State: open
+State: fixed
 
 **Found by** a model that tested [the rewritten check](../index-check.md).
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** A dry run uploads a file by the name under which it is read, and a hard link's content comes under the first.
 
-**What was done.** Nothing yet, but the manual says so. The publish itself is still refused.
+**Fix.** The pass that finds the targets of hard links also notes those to which a link gives an index's name, and a dry run uploads them.
 
-**Test.** `TestKnownADryRunJudgesAnIndexThatIsAHardLinkInATar`, expected to fail.
+**Test.** `TestADryRunJudgesAnIndexThatIsAHardLinkInATar`, which was expected to fail.
+
+**Cost.** None: that pass was made already.
+
+**What remains.** A new file to which only a symlink gives an index's name is still passed unread, as the manual says. The symlink may be in the head, which the publisher doesn't know.
