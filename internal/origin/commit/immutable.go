@@ -64,6 +64,21 @@ func immutablePathsKeepTheirBytes(t *transaction) rule {
 	return rule{last: last, moved: moved}
 }
 
+// symlinksLeadToNoOtherBytes guards the write-once paths whose folder has become a symlink, from what is put behind that later.
+// It follows [indexesHold], which finds the symlinks, and so judges a stage when it lands.
+func symlinksLeadToNoOtherBytes(t *transaction) rule {
+	if t.Stage != "" || len(t.Paths.Immutable()) == 0 {
+		return rule{}
+	}
+	check := func(ctx context.Context, before, after manifest.Tree, paths checkpoint.PathView, r *Result) error {
+		return refuseRewrite(writeonce.CheckBehind(ctx, before, after, paths, r.indexes.LinksToChanges()))
+	}
+	return rule{
+		last:  func(ctx context.Context) error { return check(ctx, t.before, t.after, t.Paths, &t.result) },
+		moved: func(ctx context.Context, m move) error { return check(ctx, m.to, m.after, m.paths, m.result) },
+	}
+}
+
 // onlyRehearsedAreBound reports whether a landing's own changes, such as new indexes, are nothing to the patterns.
 func (t *transaction) onlyRehearsedAreBound(ctx context.Context, patterns writeonce.Patterns) (bool, error) {
 	if t.rehearsal == nil {
@@ -94,7 +109,7 @@ func refuseRewrite(err error) error {
 	}
 	if e.Through != "" {
 		return refuse(fail.ErrUsage, "nothing was published: %q is immutable, and the symlink %q could lead it to other bytes; "+
-			"point it straight at a folder that has the same file, or give it another name (slipway immutable lists the patterns)", e.Path, e.Through)
+			"point it straight at a folder that has the same file, or give it or the file another name (slipway immutable lists the patterns)", e.Path, e.Through)
 	}
 	instead := "other bytes"
 	if e.Symlink {

@@ -20,6 +20,7 @@ var rules = []func(*transaction) rule{
 	deletionsTakeEffect,
 	symlinkedFoldersStay,
 	indexesHold,
+	symlinksLeadToNoOtherBytes,
 	revertedTextsHold,
 	excludedPathsStay,
 	newlyExcludedPathsAreNamed,

@@ -21,6 +21,8 @@ type changes struct {
 	lostPackages []string
 	// touched are the marks of indexes that may have changed, and suspects those whose names may lead to a change.
 	touched, suspects pathSet
+	// through are the symlinks that may lead to a change, or are one.
+	through pathSet
 }
 
 // and returns what two moves have changed between them.
@@ -28,6 +30,7 @@ func (c changes) and(next changes) changes {
 	c.all, c.links = c.all.Union(next.all), c.links.Union(next.links)
 	c.lostPackages = slices.Concat(c.lostPackages, next.lostPackages)
 	c.touched, c.suspects = c.touched.with(next.touched.all), c.suspects.with(next.suspects.all)
+	c.through = c.through.with(next.through.all)
 	c.came = c.came.Without(next.went)
 	return c
 }
@@ -61,6 +64,7 @@ func (s *spread) add(c manifest.Change) {
 
 func (s *spread) addLink(link string) {
 	if s.stale.add(link) {
+		s.through.add(link)
 		s.links = append(s.links, indexfile.FileName(link), indexfile.FolderName(link))
 		s.unwalked = append(s.unwalked, link)
 	}
@@ -87,7 +91,11 @@ func (s *spread) reach(start string) {
 		for index := range s.labelled(namesBeneath.of(queue[0])) {
 			s.suspects.add(index)
 		}
-		queue = slices.AppendSeq(append(queue, path.Dir(queue[0])), s.labelled(endsAt.of(queue[0])))
+		queue = append(queue, path.Dir(queue[0]))
+		for link := range s.labelled(endsAt.of(queue[0])) {
+			s.through.add(link)
+			queue = append(queue, link)
+		}
 	}
 }
 

@@ -1,9 +1,12 @@
 package indexguard
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"sync"
 
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -19,6 +22,8 @@ type Step struct {
 	before, after view
 	changes
 	excuses *excuses
+	// carriedThrough, unless nil, has those of through that the last [Step.Carry] can have mattered to.
+	carriedThrough *pathSet
 }
 
 // excuses has the marks of the indexes that have passed for a reason which is not among their names.
@@ -88,11 +93,13 @@ func (s *Step) Carry(ctx context.Context, before, after object.ID, names bool) (
 	next := &Step{Base: s.Base, Delayed: s.Delayed, before: from, after: to, excuses: s.excuses.copy()}
 
 	// Whatever else the others have changed is the same in both trees, unless symlinks join it to the step's own changes.
-	joined := changes{all: others.links, links: others.links, went: beside.went, suspects: others.touched}
+	joined := changes{all: others.links, links: others.links, went: beside.went, suspects: others.touched, through: others.through}
 	if len(others.links)+len(s.links) > 0 {
 		joined.touched, joined.suspects = others.touched, others.suspects.with(others.touched.all)
 	}
-	next.changes = s.and(joined)
+	if next.changes = s.and(joined); len(others.links) == 0 {
+		next.carriedThrough = &others.through
+	}
 	switch {
 	case !names:
 	case hasPartialFile(others.all):
@@ -115,6 +122,20 @@ func (s *Step) Then(ctx context.Context, source Source, after object.ID) (*Step,
 		return nil, err
 	}
 	return &Step{before: from, after: to, changes: s.and(changed), excuses: s.excuses.copy()}, nil
+}
+
+// LinksToChanges yields each path at which a reader of the second tree may meet a symlink that leads to a change.
+// After [Step.Carry] it leaves out those that the other changes can't have mattered to.
+func (s *Step) LinksToChanges() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for link := range cmp.Or(s.carriedThrough, &s.through).all {
+			for _, at := range indexfile.Links(s.after.linksTo).Paths(link) {
+				if !yield(at) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Restamped returns the step to a tree that differs from its second only in stamps.

@@ -1,8 +1,10 @@
 package writeonce
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"path"
 	"slices"
@@ -10,7 +12,6 @@ import (
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
-	"github.com/harborline/slipway/internal/format/object"
 )
 
 // markName is the name of a deleted folder's mark, which no file or doubt can have.
@@ -49,7 +50,7 @@ func (l *Ledger) CheckLinks(ctx context.Context, after manifest.Tree, mayChange 
 		if err := l.checkReplaced(ctx, after, link, deleted[first:end], mayChange); err != nil {
 			return err
 		}
-		if err := l.checkGiven(ctx, after, link); err != nil {
+		if err := l.checkGiven(ctx, manifest.Tree{Nodes: after.Nodes}, after, link); err != nil {
 			return err
 		}
 	}
@@ -105,33 +106,56 @@ func (l *Ledger) checkReplaced(ctx context.Context, tree manifest.Tree, link str
 	return nil
 }
 
-// checkGiven checks the paths that a link now gives, which may have been deleted long ago.
-func (l *Ledger) checkGiven(ctx context.Context, tree manifest.Tree, link string) error {
-	_, target, err := resolve(ctx, tree, link)
-	if err != nil || target.Kind != manifest.Dir {
-		return err
-	}
-	for c, err := range manifest.Diff(ctx, tree.Nodes, object.ID{}, target.Tree) {
-		if err == nil {
-			err = l.checkThrough(ctx, tree, link, manifest.Join(link, c.Path))
+// CheckBehind fails with a [RewriteError] if a change gives other bytes to a deleted write-once path, whose folder is now a symlink.
+// It takes the paths of the symlinks that lead to the change.
+func CheckBehind(ctx context.Context, before, after manifest.Tree, past Tombstones, links iter.Seq[string]) error {
+	l := NewLedger(Patterns{}, past)
+	for link := range links {
+		if !l.wasFolder(link, nil) {
+			continue
 		}
-		if err != nil {
+		if err := l.checkGiven(ctx, before, after, link); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (l *Ledger) checkThrough(ctx context.Context, tree manifest.Tree, link, path string) error {
-	sum, known := l.tombstone(path)
-	if !known {
+// checkGiven checks the paths at which a link gives something new. They may have been deleted long ago.
+func (l *Ledger) checkGiven(ctx context.Context, before, after manifest.Tree, link string) error {
+	checkFile := func(name string, was, is manifest.Entry) error {
+		if is.Kind != manifest.File || (was.Kind == manifest.File && was.Sum == is.Sum) {
+			return nil
+		}
+		if sum, known := l.tombstone(name); known && is.Sum != sum {
+			return &RewriteError{Path: name, Through: link}
+		}
 		return nil
 	}
-	_, file, err := resolve(ctx, tree, path)
-	if err == nil && file.Kind == manifest.File && file.Sum != sum {
-		return &RewriteError{Path: path, Through: link}
+	entered := map[string]bool{} // the real folders, since symlinks may go round in circles
+	for links := []string{link}; len(links) > 0; links = links[1:] {
+		_, was, oldErr := resolve(ctx, before, links[0])
+		folder, is, newErr := resolve(ctx, after, links[0])
+		if err := cmp.Or(oldErr, newErr, checkFile(links[0], was, is)); err != nil {
+			return err
+		}
+		if is.Kind != manifest.Dir || entered[folder] {
+			continue
+		}
+		if entered[folder] = true; was.Kind != manifest.Dir {
+			was = manifest.Entry{}
+		}
+		for c, err := range manifest.Diff(ctx, after.Nodes, was.Tree, is.Tree) {
+			name := manifest.Join(links[0], c.Path)
+			if err := cmp.Or(err, checkFile(name, c.Old, c.New)); err != nil {
+				return err
+			}
+			if c.New.Kind == manifest.Symlink {
+				links = append(links, name)
+			}
+		}
 	}
-	return err
+	return nil
 }
 
 // resolve is [manifest.Tree.Resolve] that gives an absent entry for a path which leads nowhere.
