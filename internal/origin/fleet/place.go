@@ -30,14 +30,9 @@ type Place struct {
 }
 
 // Above reports whether a mirror at other may wait for one at p to get an object.
-func (p Place) Above(other Place, id object.ID) bool {
-	if other == (Place{}) {
-		return true
-	}
-	return p != Place{} && p.rank(id).compare(other.rank(id)) < 0
-}
+func (p Place) Above(other Place, id object.ID) bool { return p.rank(id).above(other.rank(id)) }
 
-// A rank is a place's standing for one object. The least is first.
+// A rank is a place's standing for one object. The least is first, but the zero Place has none.
 type rank struct {
 	level uint8
 	score float64
@@ -45,7 +40,14 @@ type rank struct {
 }
 
 func (p Place) rank(id object.ID) rank {
+	if p == (Place{}) {
+		return rank{}
+	}
 	return rank{p.Level, score(binary.BigEndian.Uint64(id[:]), p.Seed, float64(p.Weight)), p.Seed}
+}
+
+func (r rank) above(other rank) bool {
+	return other == rank{} || (r != rank{} && r.compare(other) < 0)
 }
 
 func (r rank) compare(other rank) int {

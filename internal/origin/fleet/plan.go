@@ -42,14 +42,26 @@ func DrawnPlan(self string, relays []string) Plan {
 	return plan
 }
 
-// Route returns the relays to ask for an object, each when those before it have been passed
+// Route returns the URLs of the relays to ask for an object, each when those before it have been passed
 // over. After the last comes the origin. All of them are above the mirror.
-func (p Plan) Route(id object.ID) []Relay {
-	route := make([]Relay, 0, len(p.Holders)+len(p.Feeders)+len(p.Standby)+len(p.Partners))
-	for _, relays := range [][]Relay{p.Holders, p.Feeders, p.Standby, p.Partners} {
-		route = appendRanked(route, relays, id)
+// A first copy routes millions of objects, so this ranks each relay once and allocates only the result.
+func (p Plan) Route(id object.ID) []string {
+	route := make([]string, 0, len(p.Holders)+len(p.Feeders)+len(p.Standby)+len(p.Partners))
+	self := p.Self.rank(id)
+	for _, tier := range [...][]Relay{p.Holders, p.Feeders, p.Standby, p.Partners} {
+		start, ranks := len(route), make([]rank, 0, groupHolders)
+		for i := range tier {
+			own := tier[i].Place.rank(id)
+			if !own.above(self) {
+				continue
+			}
+			own.level = 0 // feeders of all levels share the work
+			at, _ := slices.BinarySearchFunc(ranks, own, rank.compare)
+			ranks = slices.Insert(ranks, at, own)
+			route = slices.Insert(route, start+at, tier[i].URL)
+		}
 	}
-	return slices.DeleteFunc(route, func(h Relay) bool { return !h.Place.Above(p.Self, id) })
+	return route
 }
 
 // Holds reports whether the mirror is the first of the holders for an object.
@@ -87,16 +99,3 @@ func (p Plan) Sources() (urls []string) {
 // Sum tells two plans apart in a few bytes. A plan is about 1 kB, and sending each
 // mirror's at every check-in would cost the origin more than the versions do.
 func (p Plan) Sum() uint64 { return hashOf(fmt.Sprint(p)) }
-
-func appendRanked(route, holders []Relay, id object.ID) []Relay {
-	start := len(route)
-	ranks := make([]rank, 0, 16)
-	for _, h := range holders {
-		own := h.Place.rank(id)
-		own.level = 0 // feeders of all levels share the work
-		at, _ := slices.BinarySearchFunc(ranks, own, rank.compare)
-		ranks = slices.Insert(ranks, at, own)
-		route = slices.Insert(route, start+at, h)
-	}
-	return route
-}

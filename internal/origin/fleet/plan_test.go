@@ -23,39 +23,38 @@ func holdersOf(level uint8, weights ...uint16) (holders []Relay) {
 func TestEachObjectHasOneHolderInProportionToWeight(t *testing.T) {
 	const objects = 20_000
 	holders := holdersOf(1, 1, 4, 8, 8, 16)
-	held := map[Relay]float64{}
+	held := map[string]float64{}
 	for n := range objects {
 		first := Plan{Holders: holders}.Route(nthObject(n))[0]
 		held[first]++
 		for _, h := range holders {
 			plan := Plan{Self: h.Place, Holders: holders}
-			if holds := plan.Holds(nthObject(n)); holds != (h == first) || holds != (len(plan.Route(nthObject(n))) == 0) {
-				t.Fatalf("object %d is asked of %s, and %s holds it: %v", n, first.URL, h.URL, holds)
+			if holds := plan.Holds(nthObject(n)); holds != (h.URL == first) || holds != (len(plan.Route(nthObject(n))) == 0) {
+				t.Fatalf("object %d is asked of %s, and %s holds it: %v", n, first, h.URL, holds)
 			}
 		}
 	}
 	for _, h := range holders {
-		if want := (Plan{Self: h.Place, Holders: holders}).Share(); math.Abs(held[h]/objects-want) > 0.01 {
-			t.Errorf("%s holds %.3f of the objects, want %.3f", h.URL, held[h]/objects, want)
+		if want := (Plan{Self: h.Place, Holders: holders}).Share(); math.Abs(held[h.URL]/objects-want) > 0.01 {
+			t.Errorf("%s holds %.3f of the objects, want %.3f", h.URL, held[h.URL]/objects, want)
 		}
 	}
 }
 
 func TestARouteGoesByFeedersAndThenStandby(t *testing.T) {
 	plan := Plan{Feeders: holdersOf(2, 8, 8), Standby: holdersOf(1, 8, 8)}
-	var levels []uint8
-	for _, h := range plan.Route(nthObject(0)) {
-		levels = append(levels, h.Place.Level)
-	}
-	if want := []uint8{2, 2, 1, 1}; !slices.Equal(levels, want) {
-		t.Errorf("levels %v, want %v", levels, want)
+	route := plan.Route(nthObject(0))
+	slices.Sort(route[:2])
+	slices.Sort(route[2:])
+	if want := urlsIn(slices.Concat(plan.Feeders, plan.Standby)); !slices.Equal(route, want) {
+		t.Errorf("route %v, want %v", route, want)
 	}
 }
 
 func TestAHolderThatLeavesMovesOnlyItsOwnObjects(t *testing.T) {
 	holders := holdersOf(1, 8, 4, 8, 2)
 	for n := range 1000 {
-		want := slices.DeleteFunc(Plan{Holders: holders}.Route(nthObject(n)), func(h Relay) bool { return h == holders[0] })
+		want := slices.DeleteFunc(Plan{Holders: holders}.Route(nthObject(n)), func(url string) bool { return url == holders[0].URL })
 		if got := (Plan{Holders: holders[1:]}).Route(nthObject(n)); !slices.Equal(got, want) {
 			t.Fatalf("object %d: route %v, want %v", n, got, want)
 		}

@@ -19,8 +19,8 @@ func (w *world) holders() []*simulated {
 
 // source follows m's route for an object to the first relay that would keep its request waiting.
 func (w *world) source(m *simulated, n int) *simulated {
-	for _, relay := range m.plan.Route(nthObject(n)) {
-		if s := w.byURL[relay.URL]; !s.dead && s.plan.Self.Above(m.plan.Self, nthObject(n)) {
+	for _, url := range m.plan.Route(nthObject(n)) {
+		if s := w.byURL[url]; !s.dead && s.plan.Self.Above(m.plan.Self, nthObject(n)) {
 			return s
 		}
 	}

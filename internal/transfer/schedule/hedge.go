@@ -45,7 +45,9 @@ type help struct {
 	restsUntil time.Time
 }
 
-func (s *Scheduler) stallLimit() time.Duration { return s.upstreamGrace() + stallAfter }
+func (s *Scheduler) stallLimit() time.Duration {
+	return s.upstreamGrace() + stallAfter + s.ifInStep(stepStall)
+}
 
 func (s *Scheduler) planStalled() bool { return s.transfer.search.stalled >= s.stallLimit() }
 

@@ -187,7 +187,8 @@ func (s *Scheduler) judge(now time.Time) {
 			continue
 		}
 		e := &relay.effort
-		grace := s.grace(relay) << min(moves, maxDoublings)
+		silence := s.grace(relay) << min(moves, maxDoublings)
+		grace := max(silence, s.ifInStep(stepGrace))
 		lags := e.worked >= grace && slowFactor*e.rate() < best && s.holdsUp(relay, min(all, s.fairRate()))
 		// The standby may be far, and would then end long after a relay that only began slowly.
 		if e.worked >= 2*grace && 3*all < s.fairRate() && float64(s.left()) > 3*all*grace.Seconds() {
@@ -195,7 +196,8 @@ func (s *Scheduler) judge(now time.Time) {
 		}
 		// A relay may freeze after its replies have begun. Only a holder needs another to compare it with, since it turns to the origin.
 		stuck := !s.routes.Direct && e.stalledFor >= stallGraces*grace
-		if (lags || stuck || e.silent >= grace) && s.waiting() {
+		slow := (lags || stuck) && !s.indispensable(relay, now)
+		if (slow || e.silent >= silence) && s.waiting() {
 			s.passOver(relay, now)
 			s.transfer.moves = moves + 1
 		}
@@ -281,7 +283,7 @@ func (s *Scheduler) holdsUp(relay *Source, rate float64) bool {
 			}
 		}
 	}
-	allowed := slowFactor*timeFor(s.left(), max(rate, 1)) + s.shortGrace(relay)
+	allowed := slowFactor*timeFor(s.left(), max(rate, 1)) + s.shortGrace(relay) + s.ifInStep(stepAllowance)
 	return float64(owes) > relay.effort.rate()*allowed.Seconds()
 }
 

@@ -114,9 +114,12 @@ func (r *Request) oversized(now time.Time) bool {
 
 // needed reports whether anything that the request asks for is still missing.
 func (r *Request) needed() bool {
-	return slices.ContainsFunc(r.Wants, func(w *Want) bool {
-		return !w.done && (r.To == 0 || r.parts(w)&^w.got != 0)
-	})
+	for _, w := range slices.Backward(r.Wants) { // the last usually is
+		if !w.done && (r.To == 0 || r.parts(w)&^w.got != 0) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Scheduler) start(r *Request, now time.Time) {

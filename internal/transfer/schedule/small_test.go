@@ -91,5 +91,63 @@ func TestALongListOfNodesWaitsForARelayThatIsBehind(t *testing.T) {
 	few, many := c.await(32, 0), c.awaitMore(512, 0)
 	started := c.next()
 	waits := [2]time.Duration{of(few, started)[0].Wait, of(many, started)[0].Wait}
-	c.expect(waits[0] < time.Second && waits[1] > 2*time.Second, "a few nodes and many wait for %v", waits)
+	c.expect(waits[0] < time.Second && waits[1] > 5*time.Second, "a few nodes and many wait for %v", waits)
+}
+
+// inStepWith returns a holder among eight others, which have each been giving their share of many small objects.
+func inStepWith(t *testing.T) (c *cell, last *Job) {
+	c = newCell(t, slices.Repeat([]float64{500e3}, 8)...)
+	c.routes.Holders, c.routes.Direct = candidates(8), true
+	for range 200 {
+		last = c.awaitMore(64, 16*tiny)
+	}
+	c.play(last, 2*time.Second)
+	return c, last
+}
+
+func TestAHolderThatIsAFewSecondsBehindIsWaitedFor(t *testing.T) {
+	c, last := inStepWith(t)
+	c.rates[c.relays[0]] = 0
+	for _, r := range to(c.relays[0], c.requests) {
+		c.answer(r) // so that it stops between objects
+	}
+	c.play(last, 4*time.Second)
+	c.expect(c.passedOver() == 0, "%d were passed over", c.passedOver())
+	c.play(last, 10*time.Second)
+	c.expect(c.relays[0].PassedOver > 0, "one that gave nothing for 14 s wasn't")
+}
+
+func TestFewHoldersArePassedOverAtOnce(t *testing.T) {
+	c, last := inStepWith(t)
+	for _, holder := range c.relays[:6] {
+		c.rates[holder] = 20e3
+	}
+	most := 0
+	for range 100 {
+		c.play(last, 200*ms)
+		resting := slices.DeleteFunc(slices.Clone(c.relays), func(holder *Source) bool { return !c.now.Before(holder.stalledUntil) })
+		most = max(most, len(resting))
+	}
+	c.expect(most == mostResting, "at most %d were passed over at once", most)
+}
+
+func TestAFrozenHolderIsSoonPassedOverAmongSmallObjects(t *testing.T) {
+	c, last := inStepWith(t)
+	delete(c.rates, c.relays[0])
+	c.answer(to(c.relays[0], c.requests)...)
+	c.play(last, 4*time.Second)
+	c.expect(c.relays[0].PassedOver == 1, "it was passed over %d times", c.relays[0].PassedOver)
+}
+
+func TestAPauseAmongSmallObjectsIsNotHedged(t *testing.T) {
+	c, last := inStepWith(t)
+	for source := range c.rates {
+		c.rates[source] = 0
+	}
+	c.answer(slices.Clone(c.requests)...)
+	hedged := func() bool { return slices.ContainsFunc(c.asked, func(r *Request) bool { return r.state == hedging }) }
+	c.play(last, 2500*ms)
+	c.expect(!hedged(), "it hedged within 2.5 s")
+	c.play(last, 3*time.Second)
+	c.expect(hedged(), "it didn't hedge within 5.5 s")
 }
