@@ -17,7 +17,7 @@ import (
 // Flushes come syncsASecond times at most, or syncBurst at once. Each holds up a thread, and more would slow a crowd's packages.
 const (
 	syncsASecond = 50
-	syncBurst    = 20
+	syncBurst    = 100
 )
 
 // A visitLog has the last few minutes' writes in two files, so that visits outlast a restart of a lone redirector, or of all.

@@ -212,8 +212,9 @@ func (v Visit) Lasts(now time.Time) bool { return v.Glance().Lasts(now) }
 
 // MustOutlast reports whether an update could be mixed if the visit went back to an earlier state. A download's loss only fails its signature.
 func (v Visit) MustOutlast(earlier Visit) bool {
-	return v.Version != earlier.Version || slices.ContainsFunc(v.Reads, func(read Read) bool { return read.Role != File && earlier.find(read.Path) < 0 }) ||
-		!earlier.Lasts(v.Last)
+	isNew := !earlier.Lasts(v.Last)
+	return !isNew && v.Version != earlier.Version ||
+		slices.ContainsFunc(v.Reads, func(read Read) bool { return read.Role != File && (isNew || earlier.find(read.Path) < 0) })
 }
 
 // A Glance is the little of a visit that a request for a package needs.
