@@ -168,6 +168,7 @@ func (f *follower) fetchTarget(parent context.Context, job *syncJob) error {
 	defer end()
 	began := time.Now()
 	defer func() { job.longestRun = max(job.longestRun, time.Since(began)) }()
+	defer f.forewarn(ctx, job)()
 	err := f.seed(ctx, job)
 	if err == nil {
 		err = f.run(ctx, job)

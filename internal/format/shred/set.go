@@ -67,6 +67,22 @@ func (s *Set) Get(index int) []byte {
 	return s.shreds[index]
 }
 
+// Lacking returns how many more shreds the set needs, at least, to be decoded.
+func (s *Set) Lacking() (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for group := range s.Groups {
+		lacks := s.Needed
+		for i := group; i < len(s.shreds) && lacks > 0; i += s.Groups {
+			if s.shreds[i] != nil {
+				lacks--
+			}
+		}
+		count += lacks
+	}
+	return count
+}
+
 // Add verifies a shred and keeps it. One that doesn't belong is [fail.ErrCorrupt].
 func (s *Set) Add(shred []byte) (index int, isNew bool, _ error) {
 	if len(shred) != s.ShredSize() {
