@@ -30,6 +30,8 @@ func (c *checker) readAs(format indexfile.Format, realPath string, reading index
 		return c.readRepomd(reading.At, reading.Bases[0])
 	case indexfile.Pacman:
 		return c.readPacman(reading.At)
+	case indexfile.CondaShards:
+		return c.readShards(reading.At)
 	default:
 		return c.readRepodata(reading.At)
 	}
@@ -42,7 +44,7 @@ func (c *checker) parse(format indexfile.Format, index string, visit func(*index
 		info, err = indexfile.Parse(format, plain, visit)
 		named := index[len(indexfile.Stem(index)):]
 		isLenient := format == indexfile.AptList && plain.Compression == "" && named == ".gz" && !info.Blank // as zlib is
-		if err == nil && (format == indexfile.AptList || format == indexfile.Conda) && plain.Compression != named && !isLenient {
+		if err == nil && (format == indexfile.AptList || format.Tool() == "conda") && plain.Compression != named && !isLenient {
 			return errors.New("it isn't compressed as its name says")
 		}
 		return err
@@ -155,5 +157,32 @@ func (c *checker) readRepodata(index string) error {
 	}
 	base := path.Join(path.Dir(index), info.Folder)
 	_, err = c.parse(indexfile.Conda, index, func(file *indexfile.File) { c.expect(index, expectationOf(base, file)) })
+	return err
+}
+
+// readShards checks the shards of a conda channel, and the packages that those name.
+func (c *checker) readShards(index string) error {
+	info, err := c.parse(indexfile.CondaShards, index, func(*indexfile.File) {}) // the URLs may follow the shards
+	if err == nil && !info.Recognized {
+		err = errors.New("it has no shards")
+	}
+	if err != nil || info.Elsewhere {
+		return err
+	}
+	var shards []string
+	_, err = c.parse(indexfile.CondaShards, index, func(file *indexfile.File) {
+		want := expectationOf(path.Join(path.Dir(index), info.Folder), file)
+		c.expect(index, want)
+		shards = append(shards, want.path)
+	})
+	base := path.Join(path.Dir(index), info.Packages)
+	for _, shard := range shards {
+		if info.Packages == "" || !c.tree.has(shard) { // which has been reported
+			continue
+		}
+		if _, err := c.parse(indexfile.CondaShard, shard, func(file *indexfile.File) { c.expect(shard, expectationOf(base, file)) }); err != nil {
+			c.problem("%q can't be read as an index: %.300v", shard, err)
+		}
+	}
 	return err
 }

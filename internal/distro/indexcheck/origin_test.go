@@ -62,7 +62,8 @@ func originsVerdict(t *testing.T, files, links map[string]string) error {
 // Each tree has a repository of every kind, with folders moved behind symlinks at random, and perhaps one fault.
 func TestTheOriginGivesTheSameVerdict(t *testing.T) {
 	t.Parallel()
-	verdicts := map[bool]int{}
+	verdicts, sharded := map[bool]int{}, testindex.Shards("", "parts/", "a")
+	sharded["a"] = "a"
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		pick := func(from ...string) string { return from[random.IntN(len(from))] }
@@ -80,6 +81,9 @@ func TestTheOriginGivesTheSameVerdict(t *testing.T) {
 			"conda/a":                 "", "conda/repodata.json": `{"packages": {"a": {"md5": "` + emptyMD5 + `"}}}`,
 			".slipwaypartial": pick("", "", "b", "/apt/pool/", "p"),
 		}, map[string]string{}
+		for name, content := range sharded {
+			files["shards/"+name] = content
+		}
 		switch victim := pick(slices.Sorted(maps.Keys(files))...); {
 		case len(path.Base(victim)) > 1:
 		case random.IntN(2) == 0:

@@ -34,12 +34,10 @@ func parseConda(plain *Plain, visit func(*File)) (info Info, _ error) {
 		}
 	}
 	readInfo := func(name []byte) {
-		if string(name) != "base_url" {
-			in.skip(0)
-		} else if url := in.scalar(); isURL(url) || bytes.HasPrefix(url, []byte("/")) {
-			info.Elsewhere = true
+		if string(name) == "base_url" {
+			info.Folder, info.Elsewhere = folderOf(in.scalar())
 		} else {
-			info.Folder = string(url)
+			in.skip(0)
 		}
 	}
 	isOdd := false
@@ -47,7 +45,7 @@ func parseConda(plain *Plain, visit func(*File)) (info Info, _ error) {
 		switch isObject := in.peek() == '{'; {
 		case isObject && string(name) == "info":
 			in.object(readInfo)
-		case isObject && (string(name) == "packages" || string(name) == "packages.conda"):
+		case isObject && hasPackages(name):
 			info.Recognized = true
 			in.object(readPackage)
 		default:
@@ -65,6 +63,18 @@ func parseConda(plain *Plain, visit func(*File)) (info Info, _ error) {
 		return info, in.err
 	}
 	return info, nil
+}
+
+func hasPackages(member []byte) bool {
+	return string(member) == "packages" || string(member) == "packages.conda"
+}
+
+// folderOf takes a base URL.
+func folderOf(url []byte) (folder string, isElsewhere bool) {
+	if isURL(url) || bytes.HasPrefix(url, []byte("/")) {
+		return "", true
+	}
+	return string(url), false
 }
 
 // A jsonReader walks through JSON several times as fast as package encoding/json. After an error it reads nothing.

@@ -23,11 +23,14 @@ const (
 	PrimaryDatabase
 	// PacmanFiles is a NAME.files beside its NAME.db. No package is fetched by it, and it is ten times as long, so only its start is read.
 	PacmanFiles
+	// CondaShards is a list of shards, which alone says which files are a CondaShard.
+	CondaShards
+	CondaShard
 )
 
 // Tool names the family of indexes that a format belongs to.
 func (f Format) Tool() string {
-	return [...]string{Release: "apt", AptList: "apt", Repomd: "rpm", Primary: "rpm", PrimaryDatabase: "rpm", Pacman: "pacman", PacmanFiles: "pacman", Conda: "conda"}[f]
+	return [...]string{Release: "apt", AptList: "apt", Repomd: "rpm", Primary: "rpm", PrimaryDatabase: "rpm", Pacman: "pacman", PacmanFiles: "pacman", Conda: "conda", CondaShards: "conda", CondaShard: "conda"}[f]
 }
 
 // PartialFile has patterns for the paths that an archive lacks on purpose, although its indexes name them.
@@ -91,7 +94,7 @@ func HasIndexName(name string) bool { return formatOfName(path.Base(name)) != No
 // MayBeRead reports whether the check of indexes may read a file, as far as its own name shows.
 func MayBeRead(name string) bool {
 	base := path.Base(name)
-	return HasIndexName(base) || base == PartialFile || strings.Contains(base, "primary.xml") || strings.Contains(base, "primary.sqlite")
+	return HasIndexName(base) || base == PartialFile || strings.HasSuffix(base, shardExtension) || strings.Contains(base, "primary.xml") || strings.Contains(base, "primary.sqlite")
 }
 
 func formatOfName(base string) Format {
@@ -100,6 +103,8 @@ func formatOfName(base string) Format {
 		return Release
 	case "repomd.xml":
 		return Repomd
+	case shardList:
+		return CondaShards
 	}
 	stem := Stem(base)
 	switch stem {
@@ -145,7 +150,7 @@ func ShardsOf(index string) string {
 	if path.Base(Stem(index)) != "repodata.json" {
 		return ""
 	}
-	return path.Join(path.Dir(index), "repodata_shards.msgpack.zst")
+	return path.Join(path.Dir(index), shardList)
 }
 
 // IsMetadata reports whether a path is that of an index, its signature or a hidden file.

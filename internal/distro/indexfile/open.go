@@ -54,8 +54,8 @@ func lzmaDictionary(start []byte) uint32 {
 	return size
 }
 
-// unreadMagics are those of lzip, lzop, lrzip, compress and lz4's legacy frame.
-var unreadMagics = []string{"LZIP", "\x89LZO", "LRZI", "\x1f\x9d", "\x02\x21\x4c\x18"}
+// unreadMagics are those of pacman's own compressions, lrzip, and lz4's legacy frame.
+var unreadMagics = []string{lzipMagic, lzopMagic[:4], compressMagic, "LRZI", "\x02\x21\x4c\x18"}
 
 // What the decoders take whose memory is fixed.
 const (
@@ -90,6 +90,7 @@ type Plain struct {
 	Compression string
 
 	meter *Meter
+	raw   *bufio.Reader
 	from  io.Reader
 	// ends are the decoder's errors that follow the whole text.
 	ends  []error
@@ -100,7 +101,7 @@ type Plain struct {
 func Open(content io.Reader, meter *Meter) (p *Plain) {
 	raw := bufio.NewReader(content)
 	start, _ := raw.Peek(MagicBytes) // the first read meets any error again
-	p = &Plain{Compression: Compression(start), meter: meter, ends: []error{io.EOF}}
+	p = &Plain{Compression: Compression(start), meter: meter, raw: raw, ends: []error{io.EOF}}
 	defer asDamage(&p.Err)
 	p.from, p.Err = p.decoder(raw, string(start))
 	return p

@@ -20,6 +20,7 @@ const (
 
 // parsePacman reads a database: a tar with a file "desc" for each package.
 func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ error) {
+	plain.openAsPacman()
 	var file File
 	desc := bufio.NewReaderSize(nil, 2*maxPath)
 	counted := &io.LimitedReader{R: plain, N: maxPlain}

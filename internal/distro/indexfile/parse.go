@@ -88,8 +88,10 @@ type Info struct {
 	Blank bool
 	// Elsewhere says that its files are on another server.
 	Elsewhere bool
-	// Folder, unless empty, is the way from a conda index to its packages.
+	// Folder, unless empty, is the way from a conda index to its files.
 	Folder string
+	// Packages is the way from a list of shards to the packages that those name, or empty if they are on another server.
+	Packages string
 	// Date and ValidUntil are a Release's fields.
 	Date, ValidUntil string
 	// Flaw is the first mistake for which its package manager would refuse it, but that the parser could read past.
@@ -143,6 +145,10 @@ func Parse(format Format, plain *Plain, visit func(*File)) (Info, error) {
 		return parsePacman(format, plain, visit)
 	case Conda:
 		return parseConda(plain, visit)
+	case CondaShards:
+		return parseShardList(plain, visit)
+	case CondaShard:
+		return parseShard(plain, visit)
 	default:
 		return Info{}, nil
 	}

@@ -46,6 +46,8 @@ var samples = []struct {
 		`<location x=">" href="a"/><size archive="2" package="1"/></package><package><location xml:base="http://x" href="b"/></package></m>`, "a 1"},
 	{Pacman, tarOf("a-1/desc", "%FILENAME%\na\n\n%CSIZE%\n1\n\n%MD5SUM%\n0\n\n%SHA256SUM%\n1\n"), "a 1 sha256:1"},
 	{Conda, `{"removed": [[{"x": true}], -1.5], "packages": {"a\"\u0062\\": {"depends": ["}"], "sha256": null, "md5": "0", "size": 1}}, "packages.conda": {"c": {}}}`, `a"b\ 1 md5:0; c -1`},
+	{CondaShard, "\x83\xa7removed\x97\x91\x81\xa1x\xc3\xcb\xbf\xf8\x00\x00\x00\x00\x00\x00\xff\xd1\xfe\xd4\xc0\xd4\x01e\xc7\x03\x01ext\xa8packages\x81\xa1a\x83\xa3md5\xa20f\xa6sha256\xc0\xa4size\xce\x00\x01\x11p\xaepackages.conda\x82\xa1b\x81\xa6sha256\xc4\x02\x01\x02\xa1c\x82\xa6sha256\x92\x01\xcc\xc8\xa4size\x01", "a 70000 md5:0f; b -1 sha256:0102; c 1 sha256:01c8"},
+	{CondaShards, "\x83\xa7version\x01\xa6shards\x81\xa1a\xc4\x02\x01\x02\xa4info\x81\xa8base_url\xa0", "0102.msgpack.zst -1 sha256:0102"},
 }
 
 func describe(format Format, text io.Reader) (string, Info, error) {

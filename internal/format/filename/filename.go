@@ -34,7 +34,7 @@ var (
 
 	// These lack any compressor's extension. pacman's databases have free names, and end in one of databases.
 	entryPoints = []string{"InRelease", "Release", "repomd.xml", "repodata.json", "current_repodata.json", "repodata_shards.msgpack", "APKINDEX.tar"}
-	indexes     = []string{"Packages", "Sources", "repodata_from_packages.json", "run_exports.json", "channeldata.json", "repodata.jlap"}
+	indexes     = []string{"Packages", "Sources", "repodata_from_packages.json", "repodata_shards_from_packages.msgpack", "run_exports.json", "channeldata.json", "repodata.jlap"}
 	databases   = []string{".db", ".files"}
 	// suiteIndexes begin the names of the other files that a Release lists.
 	suiteIndexes = []string{"Contents-", "Translation-", "Components-", "CID-Index-", "icons-", "Commands-", "Index"}

@@ -12,7 +12,8 @@ func TestFilesAreToldApartByName(t *testing.T) {
 		Index: `Release.gpg Packages r/dists/s/main/binary-all/Packages.xz dists/s/main/Contents-x86_64.gz dists/s/main/i18n/Translation-en.bz2
 			dists/s/main/Sources.diff/Index dists/s/main/dep11/icons-64x64.tar.gz dists/s/main/dep11/Components-amd64.yml.xz dists/s/main/cnf/Commands-all.xz
 			repodata/repomd.xml.asc r/repodata/primary.xml.gz repodata/comps-Server.x86_64.xml repodata/HASH
-			core.db.sig os/core.db.tar.gz el-9.db.tar.zst.sig x86_64.files.tar.gz os/core.db.tar.gz.old.sig noarch/repodata_from_packages.json.zst`,
+			core.db.sig os/core.db.tar.gz el-9.db.tar.zst.sig x86_64.files.tar.gz os/core.db.tar.gz.old.sig noarch/repodata_from_packages.json.zst
+			noarch/repodata_shards_from_packages.msgpack.zst`,
 		Checks:      `iso/SHA256SUMS latest.iso.sig tool-x86_64.tar.gz.asc summary.sig packages.adb packagesite.pkg index-v1.json PACKAGES.rds a-1.0/index.tar Contents-of-a-disc.iso`,
 		HashedIndex: `dists/s/main/by-hash/MD5Sum/HASH repodata/HASH-primary.xml.zst repodata/HASH-primary.db.bz2 noarch/HASH.msgpack.zst`,
 		Package: `pool/a_1_all.deb a_1.dsc a_1-2.debian.tar.xz a_1-2.diff.gz a-1-1.noarch.rpm a-1:2-1-x86_64.pkg.tar.zst a-1-r0.apk a-1-0.conda

@@ -152,10 +152,14 @@ func (c *check) judge() error {
 			return err
 		}
 	}
+	judgeOwn := c.judgeKept
 	if c.isNew {
-		return c.judgeNew()
+		judgeOwn = c.judgeNew
 	}
-	return c.judgeKept()
+	if err := judgeOwn(); err != nil || c.index.format != indexfile.CondaShards {
+		return err
+	}
+	return c.judgeShards()
 }
 
 // findIfNew goes by the index's own place. A copy elsewhere shows nothing, since that may never have been judged.
@@ -191,7 +195,7 @@ func (c *check) findIfNew() error {
 
 // othersMatter reports whether the index has to be judged again, if it has passed before.
 func (c *check) othersMatter() (bool, error) {
-	if c.others == nil || c.index.format == indexfile.Release || slices.ContainsFunc(indexfile.Forms(c.mark.path), c.others.touched.has) || c.excuses.has(c.mark.path) {
+	if c.others == nil || c.index.format == indexfile.Release || c.index.format == indexfile.CondaShards || slices.ContainsFunc(indexfile.Forms(c.mark.path), c.others.touched.has) || c.excuses.has(c.mark.path) {
 		return true, nil
 	}
 	known, err := c.after.summarize(c.ctx, c.index)

@@ -18,7 +18,7 @@ import (
 
 const (
 	// shelfFormat ends each file's name. It must change with what a parser makes of any file, and with how marks are made.
-	shelfFormat = ".5"
+	shelfFormat = ".6"
 	// maxShelfBytes has room for over a thousand of Debian's lists.
 	maxShelfBytes = 1 << 30
 	// shelfGrace is how long a summary stays that the head has no use for, since a request or a stage may.

@@ -26,6 +26,8 @@ type summary struct {
 	// Flaw, unless empty, is why its package manager would refuse it, although it can be read.
 	Flaw      string
 	Primaries indexfile.Primaries
+	// Packages is as in [indexfile.Info].
+	Packages string
 	// First has its first names, and Pools the [indexfile.Pool] of them all, unless there are many.
 	First, Pools []string
 	// Above is set if there are many, to the steps up that the farthest of them takes.
@@ -48,7 +50,7 @@ var withdrawn = &summary{}
 const maxPools = 64
 
 func newSummary(format indexfile.Format, list *indexfile.List, problem error, meter *indexfile.Meter) (*summary, error) {
-	s := &summary{Recognized: list.Recognized, Blank: list.Blank, Primaries: list.Primaries}
+	s := &summary{Recognized: list.Recognized, Blank: list.Blank, Primaries: list.Primaries, Packages: list.Packages}
 	if problem != nil {
 		s.Problem, s.Foreign = fmt.Sprintf("%.300v", problem), errors.Is(problem, indexfile.ErrCompression)
 	}
@@ -92,12 +94,15 @@ func (s *summary) folders() []string {
 	if s.Above != "" {
 		return []string{s.Above}
 	}
+	if s.Packages != "" {
+		return append(slices.Clip(s.Pools), s.Packages)
+	}
 	return s.Pools
 }
 
 func (s *summary) bytes() int {
 	p := s.Primaries
-	size := 2*entryBytes + 8*cap(s.names) + len(s.Problem) + len(s.Flaw) + len(p.XML) + len(p.Zchunk) + len(p.Database) + len(p.Sum)
+	size := 2*entryBytes + 8*cap(s.names) + len(s.Problem) + len(s.Flaw) + len(s.Packages) + len(p.XML) + len(p.Zchunk) + len(p.Database) + len(p.Sum)
 	for _, name := range slices.Concat(s.First, s.Pools) {
 		size += 24 + len(name)
 	}

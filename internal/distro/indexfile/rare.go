@@ -1,0 +1,96 @@
+package indexfile
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"hash/crc32"
+	"io"
+
+	"github.com/ulikunitz/xz/lzma"
+
+	"github.com/harborline/slipway/internal/format/delta/xz"
+)
+
+// repo-add can write these compressions, and only pacman reads them.
+const (
+	lzipMagic     = "LZIP"
+	lzopMagic     = "\x89LZO\x00\r\n\x1a\n"
+	compressMagic = "\x1f\x9d"
+)
+
+var errChecksum = errors.New("its checksum is wrong")
+
+// openAsPacman tries the compressions that [Open] has left unread.
+func (p *Plain) openAsPacman() {
+	if p.Compression != ".?" {
+		return
+	}
+	memory := scratch{meter: p.meter}
+	switch {
+	case startsWith(p.raw, lzipMagic):
+		p.from, p.Err = &lzipReader{in: p.raw, memory: memory}, nil
+	case startsWith(p.raw, lzopMagic):
+		p.from, p.Err = &lzopReader{in: p.raw, memory: memory}, nil
+	case startsWith(p.raw, compressMagic):
+		p.from, p.Err = &lzwReader{in: p.raw}, memory.need(lzwMemory)
+	}
+}
+
+func startsWith(in *bufio.Reader, magic string) bool {
+	start, _ := in.Peek(len(magic)) // the next read meets any error again
+	return string(start) == magic
+}
+
+// An lzipReader ends where no other member follows. Each is LZMA between a header and a checksum.
+type lzipReader struct {
+	in     *bufio.Reader
+	memory scratch
+	member io.Reader
+	sum    hash.Hash32
+	rest   int // the length of its trailer
+}
+
+func (r *lzipReader) Read(p []byte) (int, error) {
+	if r.member == nil {
+		if !startsWith(r.in, lzipMagic) {
+			return 0, io.EOF
+		}
+		if err := r.begin(); err != nil {
+			return 0, cutOff(err)
+		}
+	}
+	n, err := r.member.Read(p)
+	if _, _ = r.sum.Write(p[:n]); !errors.Is(err, io.EOF) { // a hash can't fail
+		return n, err
+	}
+	trailer := make([]byte, r.rest)
+	if _, err = io.ReadFull(r.in, trailer); err == nil && binary.LittleEndian.Uint32(trailer) != r.sum.Sum32() {
+		err = errChecksum
+	}
+	r.member = nil
+	return n, cutOff(err)
+}
+
+func (r *lzipReader) begin() error {
+	var header [len(lzipMagic) + 2]byte
+	if _, err := io.ReadFull(r.in, header[:]); err != nil {
+		return err
+	}
+	version, coded := header[4], header[5]
+	dictionary := uint32(1) << (coded & 31)
+	dictionary = min(dictionary-dictionary/16*uint32(coded>>5), xz.MaxDictionary)
+	if err := r.memory.need(int(dictionary)); err != nil {
+		return err
+	}
+	r.sum, r.rest = crc32.NewIEEE(), 12+8*int(min(version, 1))
+	// An lzma file's header, with lzip's fixed properties and no length.
+	asLZMA := append(binary.LittleEndian.AppendUint32([]byte{0x5d}, dictionary), bytes.Repeat([]byte{0xff}, 8)...)
+	member, err := lzma.ReaderConfig{DictCap: xz.MaxDictionary}.NewReader(io.MultiReader(bytes.NewReader(asLZMA), r.in))
+	if err == nil {
+		r.member = member
+	}
+	return err
+}
