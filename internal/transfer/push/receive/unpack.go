@@ -41,7 +41,7 @@ func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *a
 	since := r.board.State().BehindSince
 	behind := !since.IsZero() && time.Since(since) > behindAfter
 	for a := r.next(ctx, after, through); a != nil; a = r.next(ctx, after, through) {
-		if b := a.bundle; behind && b.Version < through && b.Size >= tellingSize && a.underWay() && !a.halfCome() {
+		if b := a.bundle; behind && b.Version < through && b.Size >= tellingSize && a.underWay() && !a.nearlyCome() {
 			r.log.Debug("behind the push", "version", b.Version)
 			r.giveUp(a)
 		} else if err := a.unpack(ctx, fetched); err != nil && ctx.Err() == nil {
@@ -51,12 +51,14 @@ func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *a
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.passed = through
+	r.passed, r.passedAt, r.unpacked = through, time.Now(), fetched.Load()
 }
 
 // next returns the oldest arrival to unpack, or nil. It gives the last version's bundle a moment to have its key, if one is
 // likely to. While its shreds are arriving the key may be behind them, and asking for its objects would bring them twice.
+// Its note too may be behind the last shreds of the one before.
 func (r *Receiver) next(ctx context.Context, after, through uint64) *arrival {
+	began, shreds := time.Now(), r.shredded.Load()
 	timeout := time.NewTimer(headStart)
 	defer timeout.Stop()
 	for ctx.Err() == nil {
@@ -80,7 +82,9 @@ func (r *Receiver) next(ctx context.Context, after, through uint64) *arrival {
 		case <-heardKey:
 		case <-ctx.Done():
 		case <-timeout.C:
-			if r.stopWaiting(through) {
+			before := shreds
+			shreds = r.shredded.Load()
+			if draining := shreds != before && time.Since(began) < behindAfter; !draining && r.stopWaiting(through) {
 				return nil
 			}
 			timeout.Reset(demand.Tick)
