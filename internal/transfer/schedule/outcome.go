@@ -74,6 +74,9 @@ func (s *Scheduler) End(r *Request, outcome Outcome, now time.Time) {
 		source.rationedUntil = now.Add(scale(min(max(rationPause, s.transfer.age/10), longestRationPause), 1+s.random.Float64()))
 		if r.InShare {
 			source.sharesRationedUntil = source.rationedUntil
+			if s.inStep() {
+				source.sharesRationedUntil = now.Add(stepRationPause)
+			}
 		}
 	case outcome == Busy && source.busy(now):
 	case outcome == Lied:

@@ -16,6 +16,9 @@ const (
 	stepAllowance = 15 * time.Second
 	// stepStall is how much longer a plan takes to stall.
 	stepStall = 3 * time.Second
+	// An origin node that refuses a few objects of a share would give the others, and the whole region waits
+	// for those. It is left alone only for stepRationPause, in which the other nodes are asked.
+	stepRationPause = 200 * time.Millisecond
 	// While mostResting holders are passed over, no other is that answers.
 	mostResting = 2
 )

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/harborline/slipway/internal/format/object"
 )
 
 // tiny is the size of a small file. A full job of them is under a twentieth of a long transfer.
@@ -150,4 +152,13 @@ func TestAPauseAmongSmallObjectsIsNotHedged(t *testing.T) {
 	c.expect(!hedged(), "it hedged within 2.5 s")
 	c.play(last, 3*time.Second)
 	c.expect(hedged(), "it didn't hedge within 5.5 s")
+}
+
+func TestARefusalKeepsAHolderFromItsShareOnlyForAMoment(t *testing.T) {
+	c := newCell(t, 3e6)
+	c.SetRoutes(Routes{Direct: true, Share: 0.5, Relays: func(id object.ID) []string { return []string{"0"}[:id[1]%2] }})
+	c.awaitMore(1024, tiny)
+	c.end(Rationed, to(c.originNode, c.next())...)
+	asked := to(c.originNode, c.pass(600*ms).Start)
+	c.expect(len(asked) > 0 && asked[0].InShare, "it asked the origin %d times", len(asked))
 }
