@@ -14,16 +14,29 @@ const (
 	uploadLanes          = 96
 	wideTicketsAtOnce    = 8
 	wideTicketsPerSecond = 4
+	// Builders get fewer, from an allowance of their own, so that a farm leaves a fix its lanes.
+	builderLanes            = uploadLanes / 2
+	builderTicketsAtOnce    = 4
+	builderTicketsPerSecond = 1
 )
 
-func newWideTickets() *rate.Limiter { return rate.NewLimiter(wideTicketsPerSecond, wideTicketsAtOnce) }
+// wideTickets limit the tickets that allow lanes.
+type wideTickets struct{ versions, stages *rate.Limiter }
+
+func newWideTickets() wideTickets {
+	return wideTickets{rate.NewLimiter(wideTicketsPerSecond, wideTicketsAtOnce), rate.NewLimiter(builderTicketsPerSecond, builderTicketsAtOnce)}
+}
 
 // lanesFor returns [control.Ticket.Lanes].
 func (s *publishService) lanesFor(opening control.Opening) int {
-	if leader := s.gateway.leader.Load(); leader == nil || opening.Staged || !leader.wideTickets.Allow() {
-		return 0
+	switch leader := s.gateway.leader.Load(); {
+	case leader == nil:
+	case opening.Staged && leader.wideTickets.stages.Allow():
+		return builderLanes
+	case !opening.Staged && leader.wideTickets.versions.Allow():
+		return uploadLanes
 	}
-	return uploadLanes
+	return 0
 }
 
 // admitPiece lets a piece of an upload wait for the others.

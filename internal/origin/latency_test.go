@@ -95,7 +95,7 @@ func (s *traffic) wantOnceOverLanes(t *testing.T, size int) {
 	}
 }
 
-func TestOnlyAFarPublisherInAHurryUploadsOverLanes(t *testing.T) {
+func TestOnlyAFarPublisherUploadsOverLanes(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
 		seed := 0
@@ -115,11 +115,11 @@ func TestOnlyAFarPublisherInAHurryUploadsOverLanes(t *testing.T) {
 			}
 			return conns >= someLanes
 		}
-		if !upload(roundTrip, control.Opening{}, 400_000) {
-			t.Error("a far publisher used no lanes")
+		if !upload(roundTrip, control.Opening{}, 400_000) || !upload(roundTrip, control.Opening{Staged: true}, 400_000) {
+			t.Error("a far publisher or builder used no lanes")
 		}
-		if upload(0, control.Opening{}, 400_000) || upload(roundTrip, control.Opening{Staged: true}, 400_000) || upload(roundTrip, control.Opening{}, 50_000) {
-			t.Error("a near, staged or small upload used lanes")
+		if upload(0, control.Opening{}, 400_000) || upload(roundTrip, control.Opening{}, 50_000) {
+			t.Error("a near or small upload used lanes")
 		}
 		allowed := 0
 		for client := c.Client(c.AdminKey); seed < 50; seed++ {

@@ -27,10 +27,11 @@ type leaderState struct {
 	ctx          context.Context // ends when the node stops leading
 	term         uint64
 	began        time.Time
+	succeeds     bool // there were versions before this term
 	register     *fleet.Register
 	announcer    *announcer
 	uploads      *activeUploads
-	wideTickets  *rate.Limiter
+	wideTickets  wideTickets
 	fruitless    fruitlessLimit
 	reservations sequencer.Reservations
 	stages       stageQueues
@@ -77,6 +78,9 @@ func (l *leadership) run(ctx context.Context) {
 	var leading, surveying sync.WaitGroup
 	defer surveying.Wait()
 	surveying.Go(func() { l.surveyEarly(ctx) })
+	surveying.Go(func() { l.warmUp(ctx) })
+	lanes := standby{run: l.replicator.RunBulk}
+	defer lanes.stop()
 	var ledTerm uint64 // 0 unless leading
 	stopLeading := func() {}
 	for ctx.Err() == nil {
@@ -85,6 +89,7 @@ func (l *leadership) run(ctx context.Context) {
 		if status.Proven && l.provenAt.IsZero() {
 			l.provenAt = time.Now()
 		}
+		lanes.set(ctx, status.Leader.ID == l.members.Self) // before its first commit, which may wait for a catch-up
 		if !status.Leading || status.Term != ledTerm {
 			stopLeading()
 			l.gateway.leader.Store(nil)
@@ -115,7 +120,6 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 	defer l.replica.bundles.Hub.SetLeading(false)
 	duties.Go(func() { l.gateway.keepCorrectingDates(ctx, elected) })
 	// Each of these may take some round trips, and the first publish needs them all.
-	duties.Go(func() { l.replicator.RunBulk(ctx) })
 	duties.Go(func() { l.replicator.Pusher.Run(ctx) })
 	opening.Go(func() { l.gateway.clock.readOthers(ctx, readingLife) })
 	initialized := l.initialize(ctx)
@@ -129,6 +133,7 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 		ctx:         ctx,
 		term:        term,
 		began:       time.Now(),
+		succeeds:    l.replica.head().Version > 0,
 		register:    register,
 		wideTickets: newWideTickets(),
 		largeSorts:  semaphore.NewWeighted(largeSortsAtOnce),

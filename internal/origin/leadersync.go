@@ -93,7 +93,7 @@ func (l *leadership) syncWithLeader(ctx context.Context) {
 	}
 }
 
-// A standby runs something while this node is the leader's successor. It isn't safe for concurrent use.
+// A standby runs something while this node has a role, such as the leader's successor. It isn't safe for concurrent use.
 type standby struct {
 	run     func(context.Context)
 	cancel  context.CancelFunc // nil unless it runs

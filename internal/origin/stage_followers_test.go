@@ -93,10 +93,25 @@ func TestAStagesBytesPauseForAVersions(t *testing.T) {
 }
 
 func TestNoStagePausesJustAfterAFailover(t *testing.T) {
+	wantNoPauseAfter(t, func(c *cluster) { c.Leader().Stop() })
+}
+
+func TestNoStagePausesJustAfterAllNodesHaveRestarted(t *testing.T) {
+	wantNoPauseAfter(t, func(c *cluster) {
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+	})
+}
+
+func wantNoPauseAfter(t *testing.T, fault func(*cluster)) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"f": "first"})
 		time.Sleep(time.Second)
-		c.Leader().Stop()
+		fault(c)
 		client := c.Client(c.AdminKey)
 		builder := testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).ID
 		fix := begin(t, client)

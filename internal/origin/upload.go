@@ -138,7 +138,7 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 	defer end()
 	name := lease.UploadName(from.Identity, request)
 	arriving := records(s.possession.For(grant, name))
-	afterFailover := time.Since(leader.began) < inheritsFor && s.succession.Members.LastFollowed() != 0
+	afterFailover := time.Since(leader.began) < inheritsFor && leader.succeeds
 	if state.IsForStage(request) {
 		arriving = s.priority.Last(ctx, arriving)
 	} else if !afterFailover { // when builders have waited for seconds already

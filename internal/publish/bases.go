@@ -7,10 +7,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -26,7 +28,7 @@ const (
 	basesCapacity = 512 << 20
 
 	basesDir = "bases"
-	slowFile = "slow-link" // in basesDir; it holds the rate, for people
+	slowFile = "slow-link" // in basesDir; it holds the rate
 )
 
 // baseCache is a folder of copies of large files, as they were last published, to
@@ -36,8 +38,9 @@ const (
 // damaged copy only makes one that the origin can't use. No error is worth reporting.
 type baseCache struct {
 	dir     string
-	keeping bool // the link was slow when last measured
-	recent  bool // and that was within remeasureAfter
+	keeping bool       // the link was slow when last measured
+	recent  bool       // and that was within remeasureAfter
+	rate    units.Rate // what it measured, if recent
 	added   atomic.Int64
 
 	mu       sync.Mutex
@@ -52,6 +55,11 @@ func openBaseCache(stateDir string) *baseCache {
 	if marker, err := os.Stat(filepath.Join(b.dir, slowFile)); err == nil {
 		b.keeping = true
 		b.recent = time.Since(marker.ModTime()) < remeasureAfter
+	}
+	if b.recent {
+		text, _ := os.ReadFile(filepath.Join(b.dir, slowFile))
+		rate, _ := strconv.ParseUint(strings.TrimSuffix(string(text), " B/s\n"), 10, 32)
+		b.rate = units.Rate(rate)
 	}
 	return b
 }

@@ -337,9 +337,10 @@ func (p *Publisher) prepare(attempt context.Context, from source, box outbox, d 
 func (p *Publisher) begin(attempt, ctx context.Context) func() (control.Ticket, error) {
 	var ticket control.Ticket
 	answered := make(chan error, 1)
+	opening := control.Opening{Name: p.Request.Name, Quick: p.reversal == nil, Staged: p.Request.Stage != "", Uplink: p.bases.rate}
 	go func() {
 		var err error
-		ticket, err = p.Origin.BeginWith(attempt, control.Opening{Name: p.Request.Name, Quick: p.reversal == nil, Staged: p.Request.Stage != ""})
+		ticket, err = p.Origin.BeginWith(attempt, opening)
 		answered <- err
 		if err == nil {
 			p.Origin.KeepOpen(attempt, ticket.ID)

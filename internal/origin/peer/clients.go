@@ -166,6 +166,17 @@ func (c *Clients) FarLeader() (_ consensus.Member, far bool) {
 // catchUpPools open up to eight connections each at first.
 const catchUpPools = 8
 
+// WarmCatchUp opens the connections that [Clients.NewCatchUpPools] would need to a member, and leaves them idle.
+func (c *Clients) WarmCatchUp(ctx context.Context, m consensus.Member) {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	var pings sync.WaitGroup
+	for range 8 * catchUpPools {
+		pings.Go(func() { _ = c.Reader(m).Ping(ctx) }) // a fetch will find out as much
+	}
+	pings.Wait()
+}
+
 // NewCatchUpPools returns pools for a burst of a few round trips, which is over before one pool's window has widened.
 // They ask the members that are in touch: the leader first, and those that are catching up last.
 // There is only one if the leader is near, where handshakes cost more than the round trips that they save.

@@ -251,9 +251,14 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	f.pending.Add(stored.Bytes, stored.IDs...)
 	f.unpushed.Add(stored.Bytes, stored.IDs...)
 	enough := BatchBytes
-	if lastOfCall && (f.staged || len(f.pushTo) == 0) {
+	if lastOfCall && len(f.pushTo) == 0 { // the calls of a far publisher's lanes are small, and would each make a batch
 		enough = minBatchBytes
 	}
+	f.sendPending(enough)
+}
+
+// sendPending sends the pending batch if it has enough bytes. It needs mu.
+func (f *Forwarder) sendPending(enough int) {
 	// A stage's batch goes whole, as the backlog doesn't count those that many builders are still filling.
 	if (f.unpushed.Full(minBatchBytes) && !f.staged) || f.pending.Full(enough) {
 		f.push()
@@ -523,6 +528,9 @@ func (f *Forwarder) stopBatches() Batch {
 func (f *Forwarder) Drain(ctx context.Context, waitsForStragglers func() (end func())) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	f.mu.Lock()
+	f.sendPending(minBatchBytes)
+	f.mu.Unlock()
 	began := time.Now()
 	chain, needed := f.leader.quorum()
 	results := make(chan bool, len(chain))

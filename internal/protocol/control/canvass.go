@@ -51,7 +51,11 @@ func (c *canvass) update(change func() (changed bool)) <-chan struct{} {
 
 func (c *canvass) note(node string, said statement) {
 	c.update(func() bool {
-		said.at, said.serial = time.Now(), c.said[node].serial+1
+		last := c.said[node]
+		if said.at = time.Now(); said.leadership == nil && last.leadership != nil && last.isRecent() && said.agrees(last.vote) {
+			said = last // which says more, and would have to be asked for again
+		}
+		said.serial = last.serial + 1
 		c.said[node] = said
 		return true
 	})

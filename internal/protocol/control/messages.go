@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -45,6 +46,8 @@ type Opening struct {
 	Quick bool `json:"quick,omitempty"`
 	// Staged says that the request will add to a stage, so that others may go first.
 	Staged bool `json:"staged,omitempty"`
+	// Uplink, unless zero, is the rate of the last upload. It limits the lanes, and isn't sent.
+	Uplink units.Rate `json:"-"`
 }
 
 // A Ticket opens one publish.

@@ -43,7 +43,7 @@ func (c *Client) BeginWith(ctx context.Context, opening Opening) (Ticket, error)
 	c.news.keySeq.Store(ticket.KeySeq)
 	c.holders.Store(ticket.ID, "")
 	context.AfterFunc(ctx, func() { c.holders.Delete(ticket.ID) })
-	c.widen(ctx, ticket)
+	c.widen(ctx, ticket, opening.Uplink)
 	return ticket, nil
 }
 

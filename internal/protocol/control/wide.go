@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/base/units"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control/stripe"
 )
@@ -31,12 +32,18 @@ type wideUpload struct {
 	lanes Lanes
 	close context.CancelFunc
 	bytes int // offered to that node
+	// expected is how much the node expectedBy has been asked about, until any is offered.
+	expected   int
+	expectedBy string
 }
 
-// widen lets a request's uploads use lanes while ctx lasts, if its ticket allows some.
-func (c *Client) widen(ctx context.Context, ticket Ticket) {
-	if ticket.Lanes > 0 {
-		c.wide.Store(ticket.ID, &wideUpload{request: ticket.ID, maxLanes: ticket.Lanes, during: ctx, close: func() {}})
+// widen lets a request's uploads use lanes while ctx lasts, if its ticket allows some. The uplink's rate may be zero.
+func (c *Client) widen(ctx context.Context, ticket Ticket, uplink units.Rate) {
+	if lanes := ticket.Lanes; lanes > 0 {
+		if uplink > 0 {
+			lanes = min(lanes, stripe.LanesAt(float64(uplink)))
+		}
+		c.wide.Store(ticket.ID, &wideUpload{request: ticket.ID, maxLanes: lanes, during: ctx, close: func() {}})
 		context.AfterFunc(ctx, func() { c.wide.Delete(ticket.ID) })
 	}
 }
@@ -47,6 +54,7 @@ func (w *wideUpload) turnTo(c *Client, to route) {
 		return
 	}
 	w.close()
+	w.bytes = w.load(to.node)
 	var ctx context.Context
 	ctx, w.close = context.WithCancel(w.during)
 	w.node, w.lanes = to.node, UploadPiece.Open(ctx, c, to.node, w.request, w.maxLanes)
@@ -61,8 +69,20 @@ func (c *Client) ExpectUpload(request string, bytes int) {
 	found, widened := c.wide.Load(request)
 	leader := c.leader.Load()
 	if widened && leader != nil && leader.via == "" {
-		found.(*wideUpload).predial(c, leader.node, bytes)
+		w := found.(*wideUpload)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.expected, w.expectedBy = bytes, leader.node
+		w.predial(c, leader.node, bytes)
 	}
+}
+
+// load returns how much a node is likely to be sent if it takes over. It needs mu.
+func (w *wideUpload) load(node string) int {
+	if w.bytes == 0 && node != w.expectedBy {
+		return w.expected
+	}
+	return w.bytes
 }
 
 // expectNewLeader prepares for the uploads so far to go again, to any of the other nodes.
@@ -70,7 +90,7 @@ func (c *Client) expectNewLeader(lost string) {
 	c.eachWide(func(w *wideUpload) {
 		for _, node := range *c.origins.Load() {
 			if node != lost && w.bytes <= mostWide {
-				w.predial(c, node, w.bytes)
+				w.predial(c, node, w.load(node))
 			}
 		}
 	})
@@ -94,7 +114,7 @@ func (w *wideUpload) lanesFor(c *Client, to route, bytes int) (_ Lanes, usable b
 	if w.node != to.node {
 		return Lanes{}, false
 	}
-	w.bytes += bytes
+	w.bytes, w.expected = w.bytes+bytes, 0
 	return w.lanes, w.worthwhile(c, to) && w.lanes.Context().Err() == nil
 }
 

@@ -98,6 +98,7 @@ func (n *Node) StallLargeWritesTo(other *Node) {
 const packet = 1500
 
 func (n *Node) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	n.Dials.Add(1)
 	conn, err := http.DefaultTransport.(*http.Transport).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err

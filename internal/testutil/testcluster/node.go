@@ -41,6 +41,8 @@ type Node struct {
 	ClockError atomic.Int64
 	// ClockHangs keeps anyone from reading its clock.
 	ClockHangs atomic.Bool
+	// Dials counts the connections that it has tried to make.
+	Dials atomic.Int64
 	// StolenPercent is how much of its CPU it finds withheld. That doesn't slow it.
 	StolenPercent atomic.Int64
 

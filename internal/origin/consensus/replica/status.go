@@ -49,6 +49,8 @@ type MemberStatus struct {
 	Uneven bool
 	// Lagging says that it lacks entries that were committed some time ago.
 	Lagging bool
+	// Ahead says that there is no leader, and that this peer knows of committed entries which this node lacks.
+	Ahead bool
 	// Forked says that this peer has another history, which shows as soon as it is reachable.
 	Forked bool
 }
@@ -91,6 +93,7 @@ func (r *Replica) memberStatus(s member) MemberStatus {
 		status.Answering = status.Reachable && r.leaderState != nil && r.answers(p)
 		status.Uneven = p.patience.earned(r.now) > 2*briskTicks
 		status.Lagging = status.Reachable && p.pace.lagging
+		status.Ahead = status.Reachable && r.leader == 0 && p.last.Commit > r.lastIndex()
 		status.CatchingUp = status.Reachable && (!p.proven() || p.pace.lagging || p.last.Snapshot != 0 || p.last.FetchFailing)
 	}
 	return status

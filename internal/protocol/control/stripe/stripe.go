@@ -8,6 +8,8 @@
 // It is only a shortcut. Callers have another way for any blob that fails.
 package stripe
 
+import "math"
+
 const (
 	// unit is what pieces are multiples of. With its headers it fits in TCP's first ten packets.
 	unit = 12 << 10
@@ -31,3 +33,7 @@ func unitsIn(bytes int) int { return (bytes + unit - 1) / unit }
 
 // LanesFor returns how many lanes a [Sender] would open for so many bytes, if it had no limit.
 func LanesFor(bytes int) int { return max(unitsIn(bytes)/2, 1) }
+
+// LanesAt returns how many lanes a link of so many bytes a second can take. Their first pieces then fill it for
+// a third of a piece's timeout. That is several round trips, so a rate that too few lanes have held down soon rises.
+func LanesAt(rate float64) int { return int(min(rate*timeout.Seconds()/3/unit, math.MaxInt32)) + 2 }

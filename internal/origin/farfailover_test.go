@@ -1,0 +1,103 @@
+package origin_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
+)
+
+func TestAFarmOfBuildersLeavesAFixItsLanes(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "one"})
+		client, wide := c.Client(c.AdminKey), 0
+		for range 50 {
+			wide += min(1, testrepo.Must(client.BeginWith(t.Context(), control.Opening{Staged: true})).Lanes)
+		}
+		if fix := testrepo.Must(client.Begin(t.Context())); wide == 0 || wide > 4 || fix.Lanes == 0 {
+			t.Errorf("%d builders may open lanes, and the fix %d of them", wide, fix.Lanes)
+		}
+	})
+}
+
+// The leader dies while it is asked what it lacks, so no bytes have been offered to it.
+func TestLanesOpenToANewLeaderBeforeItHasSaidWhatItLacks(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second) // for all to be proven
+		first := c.Leader()
+		client, sent := countingClientAt(t, c, func(address string) time.Duration {
+			if address == config.ControlAddr(first.Address) {
+				return 0
+			}
+			return roundTrip
+		})
+		id := begin(t, client)
+		client.ExpectUpload(id, 10_000_000)
+		first.Stop()
+		testrepo.Must(client.Missing(t.Context(), id, nil))
+		greeted := 0
+		for conn := range sent.Range {
+			greeted += min(1, int(conn.(*countedConn).written.Load()))
+		}
+		if greeted < 3*someLanes {
+			t.Errorf("only %d connections have begun their handshakes", greeted)
+		}
+	})
+}
+
+func TestANodeThatIsBehindConnectsToAFarOneBeforeThereIsALeader(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		leader := c.Leader()
+		others := otherNodes(c, leader)
+		behind := others[0]
+		behind.Distance(roundTrip) // which also keeps it from being the successor, with lanes of its own
+		time.Sleep(10 * time.Second)
+		behind.Cut(leader)
+		leader.Cut(behind)
+		time.Sleep(3 * time.Second)
+		before := behind.Dials.Load()
+		c.Publish(files{"f": "second"})
+		time.Sleep(time.Second)
+		if dials := behind.Dials.Load() - before; dials < 3*someLanes {
+			t.Errorf("it made %d connections", dials)
+		}
+		before = behind.Dials.Load()
+		c.Publish(files{"f": "third"})
+		time.Sleep(time.Second)
+		if dials := behind.Dials.Load() - before; dials > someLanes {
+			t.Errorf("it made %d more", dials)
+		}
+	})
+}
+
+func TestALeaderOpensLanesWhileItsFirstCommitWaitsForACatchUp(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		leader := c.Leader()
+		others := otherNodes(c, leader)
+		behind := others[0]
+		behind.AwaitVersion(c.Publish(files{"f": "first"}))
+		time.Sleep(time.Second) // for all to be proven
+		behind.Stop()
+		version := c.Publish(files{"g": noise(1, 2_000_000)})
+		others[1].Stop()
+		leader.Stop()
+		leader.Distance(roundTrip)
+		behind.ThrottleAll(250_000)
+		before := leader.Dials.Load()
+		leader.Start()
+		behind.Start()
+		time.Sleep(5 * time.Second)
+		if status, _ := get(fmt.Sprintf("%s/v/%d/", behind.URL, version)); status == http.StatusOK {
+			t.Fatal("the follower has caught up already")
+		}
+		if dials := leader.Dials.Load() - before; dials < 200 {
+			t.Errorf("the leader has made %d connections", dials)
+		}
+	})
+}
