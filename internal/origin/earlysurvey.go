@@ -19,9 +19,10 @@ const earlySurveyLife = 4 * time.Second
 // the leader's first survey would have, if those took no time. That survey weighs what this one got, and
 // waits only for the servers that refused here, or weren't asked.
 type earlySurvey struct {
-	began time.Time
-	heard sync.Map // by URL, the evidence of each server that has answered or had its time
-	ended chan struct{}
+	began   time.Time
+	mirrors []string // that it asks
+	heard   sync.Map // by URL, the evidence of each server that has answered or had its time
+	ended   chan struct{}
 }
 
 // earlySurveys holds the latest of each kind.
@@ -45,6 +46,15 @@ func (s *earlySurveys) with(patience time.Duration) *earlySurvey {
 	return survey
 }
 
+// mirrorsOr returns the survey's own draw from a large fleet, since any other would have to be waited for. A node that has
+// just started may have known of fewer mirrors, and then takes the new draw.
+func (s *earlySurvey) mirrorsOr(drawn []string) []string {
+	if len(s.mirrors) == mirrorsSurveyed {
+		return s.mirrors
+	}
+	return drawn
+}
+
 // limit returns a context for asking a server again, which ends once that has answered here, or had its time.
 func (s *earlySurvey) limit(ctx context.Context, url string) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -66,7 +76,7 @@ func (l *leadership) surveyEarly(ctx context.Context) {
 	defer running.Wait()
 	whenever := func(during context.Context, met func(consensus.Status) bool, latest *atomic.Pointer[earlySurvey], patience time.Duration) {
 		for l.members.Await(during, met); during.Err() == nil; l.members.Await(during, met) {
-			survey := &earlySurvey{began: time.Now(), ended: make(chan struct{})}
+			survey := &earlySurvey{began: time.Now(), mirrors: l.mirrorsToSurvey(), ended: make(chan struct{})}
 			latest.Store(survey)
 			running.Go(func() { l.runEarlySurvey(ctx, survey, patience) })
 			l.members.Await(during, func(s consensus.Status) bool { return !met(s) })
@@ -107,7 +117,7 @@ func (l *leadership) runEarlySurvey(ctx context.Context, survey *earlySurvey, pa
 			})
 		}
 	}
-	askMirrors(l, func(mirror *wire.Client) error {
+	askMirrors(l, survey.mirrors, func(mirror *wire.Client) error {
 		e, err := l.replica.askMirror(ctx, mirror)
 		if err == nil || ctx.Err() != nil {
 			survey.heard.Store(mirror.String(), e)

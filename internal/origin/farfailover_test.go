@@ -3,6 +3,8 @@ package origin_test
 import (
 	"fmt"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,6 +100,74 @@ func TestALeaderOpensLanesWhileItsFirstCommitWaitsForACatchUp(t *testing.T) {
 		}
 		if dials := leader.Dials.Load() - before; dials < 200 {
 			t.Errorf("the leader has made %d connections", dials)
+		}
+	})
+}
+
+func TestAnUploadsCallsToANewLeaderMakeNoHandshakes(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"f": "first"})
+		time.Sleep(time.Second) // for all to be proven
+		first := c.Leader()
+		client, sent := countingClientAt(t, c, func(address string) time.Duration {
+			if address == config.ControlAddr(first.Address) {
+				return 0
+			}
+			return roundTrip
+		})
+		id := begin(t, client)
+		client.ExpectUpload(id, 10_000_000)
+		first.Stop()
+		testrepo.Must(client.Missing(t.Context(), id, nil))
+		time.Sleep(time.Second)
+		before, _, _ := sent.count()
+		var calls sync.WaitGroup
+		for range 4 {
+			calls.Go(func() { testrepo.Must(client.Missing(t.Context(), id, nil)) })
+		}
+		calls.Wait()
+		if after, _, _ := sent.count(); after > before {
+			t.Errorf("four calls made %d more connections", after-before)
+		}
+	})
+}
+
+// Any new draw from a large fleet would have mirrors that the survey during the election didn't ask.
+func TestRestartedNodesDoNotWaitAgainForOtherMirrorsOfALargeFleet(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		version := c.Publish(files{"f": "one"})
+		c.Nodes[0].AwaitVersion(version)
+		var frozen atomic.Bool
+		const mirrors = 40
+		for i := range mirrors {
+			newStandIn(t, c, fmt.Sprint("m", i), c.Nodes[0], func(next http.Handler) http.Handler {
+				return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if frozen.Load() {
+						<-r.Context().Done()
+						return
+					}
+					next.ServeHTTP(w, r)
+				})
+			}).checkIn(version)
+		}
+		time.Sleep(8 * time.Second)
+		for _, n := range c.Nodes {
+			if list := testrepo.Must(signedList(t.Context(), c, n)); len(list.Mirrors) != mirrors {
+				t.Fatalf("%s lists %d mirrors", n.Address, len(list.Mirrors))
+			}
+		}
+		frozen.Store(true)
+		for _, n := range c.Nodes {
+			n.Reboot()
+			n.Distance(75 * time.Millisecond)
+		}
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		began := time.Now()
+		begin(t, c.Client(c.AdminKey))
+		if took := time.Since(began); took > 3*time.Second {
+			t.Errorf("publishing resumed after %v", took)
 		}
 	})
 }

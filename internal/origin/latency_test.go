@@ -39,7 +39,8 @@ func countingClientAt(t *testing.T, c *cluster, roundTripTo func(controlAddr str
 func clientThrough(t *testing.T, c *cluster, roundTripTo func(controlAddr string) time.Duration, wrap func(net.Conn, time.Duration) net.Conn) *control.Client {
 	secure := testrepo.Must(testrepo.Must(credential.Load(c.AdminKey)).ClientTLS(c.Repo.Authority))
 	client := control.NewClientWith(c.Repo.Origins, &http.Transport{
-		TLSClientConfig: secure,
+		TLSClientConfig:     secure,
+		MaxIdleConnsPerHost: 64, // as in the product
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			roundTrip := roundTripTo(address)
 			time.Sleep(roundTrip)

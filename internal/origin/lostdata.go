@@ -51,7 +51,7 @@ func (l *leadership) surveyMirrors(ctx context.Context, patience time.Duration) 
 			l.gateway.fence.Ask(asked, []string{member})
 		})
 	}
-	return errors.Join(askMirrors(l, func(mirror *wire.Client) error {
+	return errors.Join(askMirrors(l, early.mirrorsOr(l.mirrorsToSurvey()), func(mirror *wire.Client) error {
 		url := mirror.String()
 		asked, cancel := early.limit(asked, url)
 		defer cancel()
@@ -72,10 +72,9 @@ func (l *leadership) weigh(ctx context.Context, mirror string, e evidence) error
 }
 
 // askMirrors puts a question to some mirrors at once.
-func askMirrors[T any](l *leadership, ask func(*wire.Client) T) []T {
+func askMirrors[T any](l *leadership, urls []string, ask func(*wire.Client) T) []T {
 	client := l.replica.peers.Public(l.gateway.fence.MemberURLs())
 	defer client.CloseIdleConnections()
-	urls := l.mirrorsToSurvey()
 	results := make([]T, len(urls))
 	var asking sync.WaitGroup
 	for i, url := range urls {

@@ -141,7 +141,7 @@ func (w *orderWatcher) askMembers(ctx context.Context) (newest uint64, heard, su
 func (w *orderWatcher) askMirrors(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
-	answered := askMirrors(w.leadership, func(mirror *wire.Client) bool {
+	answered := askMirrors(w.leadership, w.leadership.mirrorsToSurvey(), func(mirror *wire.Client) bool {
 		e, err := w.replica.askMirror(ctx, mirror)
 		if w.replica.compare(e).takedowns {
 			w.replica.savePeerOrders(e.takedowns)

@@ -16,7 +16,7 @@ const maxRebuildWork = uint64(4 * time.Second)
 // rebuild serves [control.Rebuild]. It applies a patch that the publisher has uploaded
 // in place of some objects, and stores the result as if that had been uploaded.
 func (s *uploadService) rebuild(ctx context.Context, from control.Caller, order control.RebuildOrder) (control.None, error) {
-	return control.None{}, s.receive(ctx, from, order.Request, func(usable object.Getter) iter.Seq2[object.Record, error] {
+	return control.None{}, s.receive(ctx, from, order.Request, true, func(usable object.Getter) iter.Seq2[object.Record, error] {
 		return s.applyPatch(ctx, from, usable, order.Patch)
 	})
 }

@@ -27,7 +27,7 @@ func (n *node) routes() http.Handler {
 	control.HandleMissing(mux, n.uploads.has)
 	control.HandleUnpublished(mux, n.publishes.arePublic)
 	control.HandleUpload(mux, n.uploads.upload)
-	control.UploadPiece.Handle(mux, n.uploads.admitPiece, n.uploads.upload)
+	control.UploadPiece.Handle(mux, n.uploads.admitPiece, n.uploads.uploadBlob)
 	control.Rebuild.Handle(mux, n.uploads.rebuild)
 	control.HandleLeafHints(mux, n.uploads.hintLeaves)
 	control.HandlePublish(mux, n.metrics.publish)

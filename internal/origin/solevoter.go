@@ -23,7 +23,7 @@ func (l *leadership) disputeOldDisk(ctx context.Context) {
 		if !status.AwaitsMirrors {
 			return
 		}
-		if slices.Contains(askMirrors(l, func(mirror *wire.Client) bool { return l.replica.isBehind(ctx, mirror) }), true) {
+		if slices.Contains(askMirrors(l, l.mirrorsToSurvey(), func(mirror *wire.Client) bool { return l.replica.isBehind(ctx, mirror) }), true) {
 			l.replica.log.Error("a mirror has something that this origin signed and its disk lacks: start it on its current disk, or run slipway recover")
 			l.raft.Dispute()
 		}

@@ -126,11 +126,16 @@ func (s *uploadService) forwardHeld(forwarder *replication.Forwarder, ids []obje
 
 // upload serves [control.Client.Upload].
 func (s *uploadService) upload(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
-	return s.receive(ctx, from, request, func(object.Getter) iter.Seq2[object.Record, error] { return records })
+	return s.receive(ctx, from, request, true, func(object.Getter) iter.Seq2[object.Record, error] { return records })
 }
 
-// receive stores the records that a call brings, or makes from the objects that it may use.
-func (s *uploadService) receive(ctx context.Context, from control.Caller, request string, records func(usable object.Getter) iter.Seq2[object.Record, error]) error {
+// uploadBlob is upload for what has come over lanes. A builder's small blobs would fill the followers' backlog if each were a batch.
+func (s *uploadService) uploadBlob(ctx context.Context, from control.Caller, request string, records iter.Seq2[object.Record, error]) error {
+	return s.receive(ctx, from, request, !state.IsForStage(request), func(object.Getter) iter.Seq2[object.Record, error] { return records })
+}
+
+// receive stores the records that a call brings, or makes from the objects that it may use. With endsBatch, they don't wait for others to fill a batch.
+func (s *uploadService) receive(ctx context.Context, from control.Caller, request string, endsBatch bool, records func(usable object.Getter) iter.Seq2[object.Record, error]) error {
 	leader, grant, end, err := s.admit(ctx, from, request)
 	if err != nil {
 		return err
@@ -144,7 +149,7 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 	} else if !afterFailover { // when builders have waited for seconds already
 		arriving = s.priority.First(arriving)
 	}
-	err = s.storeObjects(grant, name, arriving, leader.uploads.forwarders.get(name))
+	err = s.storeObjects(grant, name, arriving, leader.uploads.forwarders.get(name), endsBatch)
 	err = s.succession.OnUploadError(ctx, name, err)
 	if errors.Is(err, store.ErrFull) {
 		s.metrics.countRefusal(err)
@@ -153,7 +158,7 @@ func (s *uploadService) receive(ctx context.Context, from control.Caller, reques
 }
 
 // storeObjects verifies and stores records, and has them forwarded to the followers a few at a time.
-func (s *uploadService) storeObjects(grant control.Grant, upload string, records iter.Seq2[object.Record, error], forwarder *replication.Forwarder) (err error) {
+func (s *uploadService) storeObjects(grant control.Grant, upload string, records iter.Seq2[object.Record, error], forwarder *replication.Forwarder, endsBatch bool) (err error) {
 	plain := object.BorrowBuffer()
 	defer plain.Return()
 	w := s.store.NewWriter()
@@ -169,7 +174,7 @@ func (s *uploadService) storeObjects(grant control.Grant, upload string, records
 		forwarder.Forward(batch, last)
 		return nil
 	}
-	defer func() { err = cmp.Or(flush(true), err) }() // what came before a failure needn't be sent again
+	defer func() { err = cmp.Or(flush(endsBatch), err) }() // what came before a failure needn't be sent again
 
 	for record, err := range records {
 		if err != nil {

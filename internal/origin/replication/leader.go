@@ -251,7 +251,7 @@ func (f *Forwarder) Forward(stored Batch, lastOfCall bool) {
 	f.pending.Add(stored.Bytes, stored.IDs...)
 	f.unpushed.Add(stored.Bytes, stored.IDs...)
 	enough := BatchBytes
-	if lastOfCall && len(f.pushTo) == 0 { // the calls of a far publisher's lanes are small, and would each make a batch
+	if lastOfCall && (f.staged || len(f.pushTo) == 0) {
 		enough = minBatchBytes
 	}
 	f.sendPending(enough)

@@ -153,7 +153,8 @@ func (s *Succession) stepDown(ctx context.Context, why error, better MemberTest)
 // Review gives up the lead if the members that this node is in touch with can't
 // take publishes, and those of another node can.
 func (s *Succession) Review(ctx context.Context) {
-	s.short.Store(!s.majorityHasRoom(ctx))
+	short := !s.majorityHasRoom(ctx)
+	s.short.Store(short && ctx.Err() == nil) // the end of a term cuts the poll short, and the next would begin with that answer
 	if !s.short.Load() || !s.Poll(ctx, ReviewTimeout, 1, agrees(fitCall)) {
 		return
 	}

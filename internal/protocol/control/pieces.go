@@ -86,7 +86,11 @@ type laneConn struct {
 func (l laneConn) Send(ctx context.Context, p stripe.Piece) (whole bool, _ error) {
 	try := l.client.newLeaderSearch(string(Leads)).attempt(ctx, route{node: l.node})
 	try.http = l.ClientConn
-	path := fmt.Sprintf("%s&blob=%s&size=%d&offset=%d", l.path, url.QueryEscape(p.Blob), p.Size, p.Offset)
+	return sendPiece(try, l.path, p)
+}
+
+func sendPiece(try *attempt, call string, p stripe.Piece) (whole bool, _ error) {
+	path := fmt.Sprintf("%s&blob=%s&size=%d&offset=%d", call, url.QueryEscape(p.Blob), p.Size, p.Offset)
 	err := try.post(path, bytes.NewReader(p.Data), &whole)
 	if err != nil && !try.answered {
 		return false, stripe.Break(err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/protocol/control/stripe"
 )
 
 // A lane takes one round trip to connect, and one for its handshake. The first costs the uplink a twentieth of the bytes,
@@ -17,16 +18,16 @@ import (
 const predialLife = 3 * time.Second
 
 // predial starts so many connections to a node, unless it has some already. Any that no lane takes are closed.
-func (c *Client) predial(ctx context.Context, node string, count int) {
+func (c *Client) predial(ctx context.Context, node string, count int) (started bool) {
 	address := config.ControlAddr(node)
 	if c.http.Proxy != nil {
 		if proxy, err := c.http.Proxy(&http.Request{URL: &url.URL{Scheme: "https", Host: address}}); proxy != nil || err != nil {
-			return
+			return false
 		}
 	}
 	dials := make(chan chan net.Conn, count)
-	if _, started := c.predialed.LoadOrStore(address, dials); started {
-		return
+	if _, already := c.predialed.LoadOrStore(address, dials); already {
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, predialLife)
 	for range count {
@@ -47,6 +48,20 @@ func (c *Client) predial(ctx context.Context, node string, count int) {
 			discard(dialed)
 		}
 	})
+	return true
+}
+
+// warmedCalls are about as many as an upload has under way besides its lanes.
+const warmedCalls = 4
+
+// warmCalls opens connections to a node that may be about to lead. All of an upload's calls turn to it at
+// once, and the lanes' bytes wait for the answer to any one that has to make a handshake first.
+func (c *Client) warmCalls(node string) {
+	for range warmedCalls {
+		try := c.newLeaderSearch(string(Leads)).attempt(c.news.running, route{node: node})
+		// An empty piece is answered at once, where a probe would hold its connection until the election ends.
+		go func() { _, _ = sendPiece(try, withRequest(string(UploadPiece), ""), stripe.Piece{}) }()
+	}
 }
 
 func discard(dialed <-chan net.Conn) {

@@ -90,16 +90,16 @@ func (c *Client) expectNewLeader(lost string) {
 	c.eachWide(func(w *wideUpload) {
 		for _, node := range *c.origins.Load() {
 			if node != lost && w.bytes <= mostWide {
-				w.predial(c, node, w.load(node))
+				if w.predial(c, node, w.load(node)) {
+					c.warmCalls(node)
+				}
 			}
 		}
 	})
 }
 
-func (w *wideUpload) predial(c *Client, node string, bytes int) {
-	if c.distances.to(node) >= Far && bytes >= leastWide {
-		c.predial(w.during, node, min(w.maxLanes, stripe.LanesFor(bytes)))
-	}
+func (w *wideUpload) predial(c *Client, node string, bytes int) (started bool) {
+	return c.distances.to(node) >= Far && bytes >= leastWide && c.predial(w.during, node, min(w.maxLanes, stripe.LanesFor(bytes)))
 }
 
 // worthwhile needs mu.

@@ -20,9 +20,10 @@ type election struct {
 	deferred  int64 // ticks since then for which it has let the proven stand
 	ballots   []ballot
 	// early is a request for a pre-vote that came while this node still had a leader, and since that was last heard.
-	early     *pb.Message
-	lastLoss  string // see [Status]
-	successor uint64 // see [Replica.SetSuccessor]
+	early      *pb.Message
+	falseAlarm int64  // when the leader was last heard after such a request
+	lastLoss   string // see [Status]
+	successor  uint64 // see [Replica.SetSuccessor]
 	// regressed says that this node's last candidacy had every vote it needed, but
 	// a majority of the voters remember holding more than it does.
 	regressed bool
@@ -46,7 +47,9 @@ func (r *Replica) noteContact(m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat, pb.MsgSnap:
 		r.election.contact = r.now
-		r.election.early = nil
+		if r.election.early != nil {
+			r.election.early, r.election.falseAlarm = nil, r.now
+		}
 		r.election.failures = 0
 		r.election.deferred = 0
 		r.election.regressed = false
@@ -86,7 +89,7 @@ func (r *Replica) loseLeader(id uint64, why string) {
 	}
 	r.suspect(id, why)
 	if r.election.successor == r.id {
-		r.election.due = r.now + 1 // by when the others have lost it too
+		r.election.due = r.now // the others keep its request until they have lost the leader too
 	} else if p := r.peer(r.election.successor); p != nil && r.reachable(p) && !p.disconnected && p.proven() {
 		r.election.due = r.now + successorTicks + r.random.Int64N(3)
 	}
@@ -107,7 +110,7 @@ func (r *Replica) tickElection() {
 	if r.proof.taint.Forked {
 		return
 	}
-	if r.now-r.election.contact >= r.patienceWith(r.leader) {
+	if r.now-r.election.contact >= r.patienceWithLeader() {
 		r.loseLeader(r.leader, "it has been silent too long")
 	}
 	if r.leader == 0 && r.role != raft.StateCandidate {

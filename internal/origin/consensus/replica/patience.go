@@ -9,6 +9,8 @@ const (
 	tickLength = 100 * time.Millisecond
 	// briskTicks is the least patience. The most is silenceTicks.
 	briskTicks = 5
+	// secondedTicks is the most for a leader that another node has just lost too.
+	secondedTicks = 7
 	// A peer gets the most for its first warmUpTicks, until its greetings have shown how even they are.
 	warmUpTicks = 50
 	// Patience shrinks by a tick for every calmTicks in which no gap called for as much.
@@ -63,6 +65,16 @@ func (r *Replica) patienceWith(id uint64) int64 {
 		return p.patience.limit(r.now)
 	}
 	return silenceTicks
+}
+
+// patienceWithLeader is less once another node asks for votes. That node would know of the leader's own pauses, and this
+// one's lossy link doesn't explain its silence. One that keeps asking is only cut off, and doesn't count.
+func (r *Replica) patienceWithLeader() int64 {
+	patience := r.patienceWith(r.leader)
+	if r.election.early != nil && r.now-r.election.falseAlarm > outageTicks {
+		return min(patience, secondedTicks)
+	}
+	return patience
 }
 
 // missSilentPeers treats a silence as it would a closed stream, so that nothing waits for that peer.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // pause stops a node for a while, and reports whether that cost an election.
@@ -87,6 +89,31 @@ func TestAStarvedOriginHasNoMoreElectionsThanWithTheLongestTimeout(t *testing.T)
 		}
 		if elections := n[0].replica.hard.Term - term; elections > 0 {
 			violated("there were %d elections", elections)
+		}
+	})
+}
+
+func TestOneFollowersLossyLinkDoesNotHoldUpAnElection(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.foundAndWarmUp()
+		n[2].replica.peer(n[0].ID).patience.raise(n[2].replica.now, silenceTicks)
+		if took := w.timeFailover(); took > (secondedTicks+2)*tick {
+			violated("it took %v", took)
+		}
+	})
+}
+
+func TestANodeThatIsCutOffFromTheLeaderShortensNobodysPatience(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.foundAndWarmUp()
+		n[2].replica.peer(n[0].ID).patience.raise(n[2].replica.now, silenceTicks)
+		w.withhold(func(from, to *node, _ pb.MessageType) bool { return from == n[0] && to == n[1] })
+		w.wait(2 * second)
+		term := n[2].replica.hard.Term
+		for range 5 {
+			if w.pause(n[0], 12*tick); n[2].replica.hard.Term != term {
+				violated("a pause that is shorter than the longest timeout cost an election")
+			}
 		}
 	})
 }

@@ -113,6 +113,9 @@ func (s *Sender) Context() context.Context { return s.ctx }
 func (s *Sender) Send(ctx context.Context, data []byte, onItsWay func()) error {
 	b := &blob{name: rand.Text(), data: data, arrived: make([]bool, unitsIn(len(data))), outcome: make(chan error, 1), onItsWay: onItsWay}
 	s.update(func() {
+		if len(s.queue)+len(s.flights) == 0 && time.Since(s.landed) > coldAfter { // what crowded the link may have been other traffic
+			s.window = min(2*s.window, s.maxLanes)
+		}
 		s.queue = append(s.queue, b)
 		s.backlog += len(b.arrived)
 	})

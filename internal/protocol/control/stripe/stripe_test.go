@@ -325,3 +325,35 @@ func TestFewLanesAreBusyOnALinkThatTheyCrowd(t *testing.T) {
 		}
 	})
 }
+
+// Lanes that have lost packets stay slow for a while, so their pieces alone would not show that the link is free again.
+func TestMoreLanesAreBusyAgainAfterEachPause(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		const lanes = 4 * leastWindow
+		var slowness, busy, most atomic.Int64
+		var counting sync.Mutex
+		p := &path{cross: func(ctx context.Context, _ int64, _ Piece) error {
+			defer busy.Add(-1)
+			counting.Lock()
+			most.Store(max(most.Load(), busy.Add(1)))
+			counting.Unlock()
+			return wait(ctx, time.Duration(slowness.Load())*roundTrip)
+		}}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		s := NewSender(ctx, lanes, p.dial)
+		s.OpenAll()
+		for i, c := range []struct{ slowness, busy int64 }{{1, lanes}, {3, lanes}, {2, lanes / 2}, {2, lanes}} {
+			time.Sleep(time.Second)
+			slowness.Store(c.slowness)
+			most.Store(0)
+			var sending sync.WaitGroup
+			for blob := range 3 {
+				sending.Go(func() { _ = s.Send(ctx, noise(blob, 80*unit), nil) })
+			}
+			if sending.Wait(); most.Load() != c.busy {
+				t.Errorf("at turn %d, %d lanes were busy", i, most.Load())
+			}
+		}
+	})
+}

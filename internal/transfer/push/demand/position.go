@@ -19,9 +19,6 @@ const (
 	// originRate is the pace for one group of holders. Three groups then fit in the origin's link,
 	// where all of their lanes at once would overrun its queue.
 	originRate = 40e6
-	// remoteRate is that from a node in another region. It keeps mirrors on 100 Mbit/s busy until their own region's node has
-	// the bundle, and leaves most of the leader's link to its followers.
-	remoteRate = 20e6
 	// guessedDistance stands in for a round trip that has not been measured.
 	guessedDistance = 30 * time.Millisecond
 	// A mirror with under enoughFeeders has lanes at its standby relays too.

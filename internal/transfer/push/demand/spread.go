@@ -12,6 +12,10 @@ import (
 // node may be frozen. So a holder keeps lanes at all of them. Whichever leads sends it its share unasked. The others only say that they
 // have the bundle, and take work as any feeder does. journal/lanes-at-every-node.md has what that gains.
 
+// The leader of such an origin sends to every region, and to its followers at the same time. So it has these paces for one group
+// of holders, near it and in another region. They are still enough to keep mirrors on 100 Mbit/s busy.
+const nearRate, remoteRate = 24e6, 16e6
+
 // isRemote reports whether a node is much further away than another.
 func (p Position) isRemote(node string) bool {
 	return slices.ContainsFunc(p.Members, func(other string) bool {
@@ -22,11 +26,10 @@ func (p Position) isRemote(node string) bool {
 // spreadFeeders returns a holder's feeders at such an origin.
 func (p Position) spreadFeeders(own shred.Slots) (feeders []Feeder) {
 	for _, url := range p.Nodes {
-		rate := originRate
+		feeder := p.originFeeder(url, own, nearRate) // the lanes to spare stand in for those that have lost a packet
 		if p.isRemote(url) {
-			rate = remoteRate
+			feeder.Rate = p.originFeeder(url, own, remoteRate).Rate
 		}
-		feeder := p.originFeeder(url, own, rate)
 		feeder.IfLeading = true
 		feeders = append(feeders, feeder)
 	}
