@@ -9,6 +9,7 @@ import (
 	"iter"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -71,7 +72,7 @@ func (p *publication) second(ctx context.Context, earlier control.Outcome) error
 }
 
 // refuseRevertedJob is for a rerun that isn't known again, since some of its paths differ. Unlike
-// another job with the same id, it brings back a file which that id's version had until it was reverted.
+// another job with the same id, it changes a file again which that id's version had until it was reverted. Such jobs share only indexes.
 func (p *publication) refuseRevertedJob(ctx context.Context) error {
 	if p.AllowUndo || p.Undoes != "" {
 		return nil
@@ -85,14 +86,15 @@ func (p *publication) refuseRevertedJob(ctx context.Context) error {
 			return err
 		}
 		if path != "" {
-			return fail.As(fail.ErrUsage, "nothing was published: another job has used the id %q for version %d, which was reverted, and this would bring %q back; "+
+			return fail.As(fail.ErrUsage, "nothing was published: another job has used the id %q for version %d, which was reverted, and this would change %q again; "+
 				"if you mean that, give a new --id or --allow-undo", p.Name, version, path)
 		}
 	}
 	return nil
 }
 
-// broughtBack returns one of a version's paths that the request adds again, or gives that version's file again, or "".
+// broughtBack returns one of a version's paths that the request adds or replaces again, or "".
+// An index counts only if it gets that version's file.
 func (p *publication) broughtBack(ctx context.Context, version uint64) (string, error) {
 	defer p.activity.begin()()
 	made, err := p.findRecorded(ctx, version)
@@ -121,9 +123,14 @@ func (p *publication) broughtBack(ctx context.Context, version uint64) (string, 
 		}
 		held, heldErr := head.Find(ctx, c.Path)
 		was, wasErr := then.Find(ctx, c.Path)
-		if err := cmp.Or(heldErr, wasErr); err != nil || held.Kind == manifest.Absent || (was.Same(c.New) && !held.Same(c.New)) {
+		isAgain := !held.Same(c.New) && (held.Kind == manifest.Absent || was.Same(c.New) || !isSharedByJobs(c.Path))
+		if err := cmp.Or(heldErr, wasErr); err != nil || isAgain {
 			return c.Path, err
 		}
 	}
 	return "", nil
+}
+
+func isSharedByJobs(path string) bool {
+	return filename.IsRewritten(path) || filename.KindOf(path) == filename.Checks
 }

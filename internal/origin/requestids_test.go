@@ -15,7 +15,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -135,23 +134,22 @@ func TestAJobIsKnownAgainByItsIDAndItsPaths(t *testing.T) {
 	})
 }
 
-func TestKnownARerunWithOtherPathsAndBytesReplacesNoRevertedFile(t *testing.T) {
+func TestARerunWithOtherPathsAndBytesReplacesNoRevertedFile(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
-		c.Publish(files{"app": "good"})
+		c.Publish(files{"app": "good", "SHA256SUMS": "first", "repodata.json": "first"})
 		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
 		defer maker.Close()
-		run := func(job, content string) (control.Outcome, error) {
+		run := func(job string, content files) (control.Outcome, error) {
 			key := t.TempDir() + "/key"
 			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
-			return change{Request: request{Name: "build-7", Overwrite: true}, Files: files{"app": content, job + ".log": "log"}}.Send(t.Context(), c.Client(key))
+			content[job+".log"], content["SHA256SUMS"], content["repodata.json"] = "log", job, "the "+job
+			return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
 		}
-		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "bad")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		_, err := run("second", "bad")
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", files{"app": "bad"})).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		_, err := run("second", files{"app": "bad"})
 		wantRefusal(t, err, "which was reverted")
-		var fault error
-		if outcome, err := run("third", "bad, rebuilt"); err == nil {
-			fault = fmt.Errorf("it made version %d", outcome.Version)
-		}
-		testbug.Known(t, "rerun-with-other-paths-and-bytes-replaces-a-reverted-file", fault)
+		_, err = run("third", files{"app": "bad, rebuilt"})
+		wantRefusal(t, err, "which was reverted")
+		testrepo.Must(run("sibling", files{"app": "good", "other": "its own"}))
 	})
 }
