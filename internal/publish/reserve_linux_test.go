@@ -9,8 +9,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/read/session"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testhost"
 )
@@ -71,4 +73,15 @@ func TestAFullStateFoldersReserveIsNeverGivenUp(t *testing.T) {
 	if floor, floorErr := u.reader.Floor(); err != nil || floorErr != nil || floor.Version != 1 {
 		t.Errorf("got %v; the floor is %d, %v", err, floor.Version, floorErr)
 	}
+}
+
+func TestKnownAStateFolderWithNoRoomForAReserveFailsNoPublish(t *testing.T) {
+	t.Parallel()
+	u := userWithSmallState(t)
+	check(t, os.MkdirAll(filepath.Join(u.state, "reserve", "taken"), 0o700)) // so none can be made, as on a disk that is nearly full
+	_, err := u.tar(makeTar(t, "f=1"), func(p *Publisher) { p.Origin = followed{p.Origin, u.fillState} })
+	if err != nil && !errors.Is(err, fail.ErrUnknownOutcome) {
+		t.Fatal(err)
+	}
+	testbug.Known(t, "109-full-state-folder-exits-8", err)
 }

@@ -1,6 +1,6 @@
 # An export that is made after a recovery dates an index back
 
-State: fixed
+State: fixed, but for an older export's packages
 
 **Found by** a model, by reading, while it gave files' times one function.
 
@@ -12,6 +12,6 @@ State: fixed
 
 Redating all of an older export was weighed three times. Copying needs room for a second tree, and the export would serve the lost version until that was done. Setting times in place shows the new time on old bytes in held trees, wherever equal files share an inode. Packages are most of a tree, and their tools go by an index's hash, so they are left. The copies take at most half of the free space, smallest first, or a nearly full disk would hold the export on the lost version for good. What doesn't fit keeps its time, with a warning.
 
-**Test.** `TestANewExportDatesNothingBeforeARecovery` and `TestARecoveryRedatesAnExportThatMissedTheLostVersion`, both seen to fail without the fix.
+**Test.** `TestANewExportDatesNothingBeforeARecovery` and `TestARecoveryRedatesAnExportThatMissedTheLostVersion`, both seen to fail without the fix. `TestKnownARecoveryRedatesAPackageThatTheLostVersionHadReplaced` shows what remains.
 
 **Cost.** Exports from before and after a recovery differ in their old files' times, so an rsync copy that moves between them compares every file. Going back past the recovery with `--version` copies a newer export's files.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestWhatARecoveryPutsBackGetsALaterTime(t *testing.T) {
@@ -140,4 +141,19 @@ func TestAChangeIsLaterThanTheTimeThatARecoveryGaveItsPath(t *testing.T) {
 			last = now
 		}
 	})
+}
+
+func TestKnownARecoveryRedatesAPackageThatTheLostVersionHadReplaced(t *testing.T) {
+	const pkg = "a-1-1-any.pkg.tar.zst"
+	var fault error
+	simulate(t, func(t *testing.T, s *site) {
+		kept := s.Publish(files{pkg: "1"})
+		s.update()
+		lost := s.Publish(files{pkg: "2"})
+		s.Recover(kept)
+		if now := must(os.Stat(s.update() + "/" + pkg)).ModTime().Unix(); now <= lost.Stamp {
+			fault = fmt.Errorf("it is of %d, and the lost one was of %d", now, lost.Stamp)
+		}
+	})
+	testbug.Known(t, "new-export-dates-an-index-back", fault)
 }
