@@ -13,10 +13,15 @@ import (
 // It sets the process's memory limit, so it must not run in parallel.
 func TestTheCacheYieldsToTheRestOfTheHeapThoughNobodyReads(t *testing.T) {
 	const mib = 1 << 20
-	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(stats.HeapAlloc+stats.StackInuse+garbageRoom+96*mib) * 8 / 7))
+	used := uint64(math.MaxUint64)
+	for range 10 { // what earlier tests have left to pools and cleanups outlasts a collection
+		runtime.GC()
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		used = min(used, stats.HeapAlloc+stats.StackInuse)
+		time.Sleep(10 * time.Millisecond)
+	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(used+garbageRoom+96*mib) * 8 / 7))
 	c := newCache(func() int { return math.MaxInt })
 	value := make([]byte, mib)
 	fill := func() {
