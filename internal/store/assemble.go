@@ -77,7 +77,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 		compactor: s.compactor, recoverer: s.recoverer, log: s.log, index: s.index, catalog: s.catalog, refs: s.refs,
 	}
 	s.summarizer = &summarizer{
-		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, log: s.log, dir: s.summaryDir,
+		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, writer: s.packWriter, log: s.log, dir: s.summaryDir,
 	}
 	s.defragmenter = &defragmenter{
 		gate: s.changeGate, entries: s.entryTable, reader: s.objectReader, space: s.diskSpace, writer: s.packWriter,

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/harborline/slipway/internal/base/delay"
 )
 
 // A lane appends to one pack at a time.
@@ -32,6 +36,14 @@ type lanes struct {
 }
 
 func (l *lanes) inBulk() bool { return l.unsynced.Load() > bulkBytes }
+
+// awaitLull lets a change that is arriving be synced first, unless that takes long. It reports whether ctx has lasted.
+func (l *lanes) awaitLull(ctx context.Context) bool {
+	for waited := 0; waited < 5 && l.unsynced.Load() > 0; waited++ {
+		delay.For(ctx, time.Second)
+	}
+	return ctx.Err() == nil
+}
 
 // join returns the lane for a stream of content, until leave.
 func (l *lanes) join() *lane {

@@ -56,7 +56,7 @@ type defragmenter struct {
 }
 
 func (df *defragmenter) layoutLoop(ctx context.Context) error {
-	for rest := layoutGap; delay.For(ctx, rest+rand.N(layoutGap)); {
+	for rest := layoutGap; delay.For(ctx, rest+rand.N(layoutGap)) && df.writer.lanes.awaitLull(ctx); {
 		began := time.Now()
 		err := df.improveLayout(ctx, &dutyCycle{rest: layoutRest, woke: began})
 		if errors.Is(err, ErrClosed) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
@@ -32,6 +33,7 @@ type summarizer struct {
 	entries *entryTable
 	reader  *objectReader
 	space   *diskSpace
+	writer  *packWriter
 	log     *slog.Logger
 	dir     disk.Dir
 
@@ -39,7 +41,7 @@ type summarizer struct {
 }
 
 func (sm *summarizer) summaryLoop(ctx context.Context) error {
-	for delay.For(ctx, summaryGap) {
+	for delay.For(ctx, summaryGap+rand.N(summaryGap)) && sm.writer.lanes.awaitLull(ctx) {
 		err := sm.summarizeAll(ctx, &dutyCycle{rest: layoutRest, woke: time.Now()})
 		if errors.Is(err, ErrClosed) {
 			return err
