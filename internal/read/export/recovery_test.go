@@ -146,7 +146,7 @@ func TestAChangeIsLaterThanTheTimeThatARecoveryGaveItsPath(t *testing.T) {
 func TestKnownARecoveryRedatesAPackageThatTheLostVersionHadReplaced(t *testing.T) {
 	const pkg = "a-1-1-any.pkg.tar.zst"
 	var fault error
-	simulate(t, func(t *testing.T, s *site) {
+	simulate(t, func(_ *testing.T, s *site) {
 		kept := s.Publish(files{pkg: "1"})
 		s.update()
 		lost := s.Publish(files{pkg: "2"})
