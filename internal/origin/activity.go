@@ -21,8 +21,9 @@ type activity struct {
 	disk *disk.Health
 	head func() trust.SignedRoot
 
-	steps     atomic.Int64  // of work under way on this node
-	peerReads atomic.Uint64 // answers to other nodes' fetches
+	steps      atomic.Int64  // of work under way on this node
+	peerReads  atomic.Uint64 // answers to other nodes' fetches
+	keyChanges atomic.Uint64 // that have had their turn
 }
 
 // begin counts a step of local work as progress, until end is called.
@@ -31,13 +32,13 @@ func (a *activity) begin() (end func()) {
 	return func() { a.steps.Add(-1) }
 }
 
-// counter changes while any publish is advancing, here or on its way to a peer.
+// counter changes while any publish or change of keys is advancing, here or on its way to a peer.
 // Local work counts throughout, for as long as the disk answers its probes.
 func (a *activity) counter() uint64 {
 	if a.steps.Load() > 0 && !a.disk.Stalled() {
 		return uint64(time.Now().UnixNano())
 	}
-	return a.peerReads.Load() + a.head().Version
+	return a.peerReads.Load() + a.keyChanges.Load() + a.head().Version
 }
 
 // reportTo tells a caller whenever there has been progress, until stop is called.

@@ -67,12 +67,26 @@ func (s *adminService) execute(ctx context.Context, from control.Caller, need co
 	return nil
 }
 
+// awaitKeyChange takes the caller's turn in keyChanges. Each takes a commit, so a fleet's grants at a far origin queue for
+// longer than a caller's timeout. Those who wait are told as the others end.
+func (s *adminService) awaitKeyChange(ctx context.Context, from control.Caller) (release func(), _ error) {
+	defer s.activity.reportTo(from)()
+	end, err := s.keyChanges.acquire(ctx, from.Identity)
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		s.activity.keyChanges.Add(1)
+		end()
+	}, nil
+}
+
 // addGrant serves [control.AddGrant] and [control.AddGrant2].
 func (s *adminService) addGrant(ctx context.Context, from control.Caller, g control.NewGrant) (control.None, error) {
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrant); err != nil {
 		return control.None{}, err
 	}
-	release, err := s.keyChanges.acquire(ctx, from.Identity)
+	release, err := s.awaitKeyChange(ctx, from)
 	if err != nil {
 		return control.None{}, err
 	}
@@ -85,7 +99,7 @@ func (s *adminService) revokeKey(ctx context.Context, from control.Caller, meant
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
 		return control.None{}, err
 	}
-	release, err := s.keyChanges.acquire(ctx, from.Identity)
+	release, err := s.awaitKeyChange(ctx, from)
 	if err != nil {
 		return control.None{}, err
 	}

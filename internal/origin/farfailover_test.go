@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/credential"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -169,5 +170,25 @@ func TestRestartedNodesDoNotWaitAgainForOtherMirrorsOfALargeFleet(t *testing.T) 
 		if took := time.Since(began); took > 3*time.Second {
 			t.Errorf("publishing resumed after %v", took)
 		}
+	})
+}
+
+func TestGrantsThatQueueAtAFarOriginDoNotTimeOut(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		for _, n := range c.Nodes {
+			n.Distance(roundTrip / 2)
+		}
+		var granting sync.WaitGroup
+		for i := range 40 {
+			client := testrepo.Must(control.Open(c.Repo, c.AdminKey, 20*roundTrip))
+			defer client.Close()
+			granting.Go(func() {
+				grant := control.Grant{Name: fmt.Sprint("m", i), Role: credential.Mirror, Key: fmt.Sprintf("%064d", i)}
+				if _, err := control.AddGrant.Do(t.Context(), client, grant); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		granting.Wait()
 	})
 }

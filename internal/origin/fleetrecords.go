@@ -130,7 +130,7 @@ func (s *adminService) setListing(ctx context.Context, from control.Caller, list
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayGrantMirrors); err != nil {
 		return control.None{}, err
 	}
-	release, err := s.keyChanges.acquire(ctx, from.Identity)
+	release, err := s.awaitKeyChange(ctx, from)
 	if err != nil {
 		return control.None{}, err
 	}

@@ -17,7 +17,7 @@ func (s *adminService) countersign(ctx context.Context, from control.Caller, war
 	if len(warrants) > control.MaxWarrants {
 		return none, fail.As(fail.ErrUsage, "send at most %d warrants at a time", control.MaxWarrants)
 	}
-	release, err := s.keyChanges.acquire(ctx, from.Identity)
+	release, err := s.awaitKeyChange(ctx, from)
 	if err != nil {
 		return none, err
 	}
