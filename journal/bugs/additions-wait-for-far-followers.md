@@ -1,6 +1,6 @@
 # An addition to a stage waits for far or slow followers
 
-State: fixed, but for a far builder's own upload
+State: fixed
 
 **Found by** a model that traced `slipway-lab faults --far` on a quiet host.
 
@@ -12,6 +12,7 @@ State: fixed, but for a far builder's own upload
 
 **Test.** `TestALoneBuildersUploadTakesIdleLanes` and `TestASlowFollowerThatNeverStallsHoldsNoBuilderForFiveSeconds`, seen to fail without the fix.
 
-**Cost.** A fix may wait on the lanes behind 16 MB of a stage, and a slow follower may fall further behind. Neither was measured. A far builder's own upload still has few connections.
+**Cost.** A fix may wait on the lanes behind 16 MB of a stage, and a slow follower may fall further behind. Neither was measured.
 
-`TestKnownAFarBuilderUploadsOverManyConnections` shows what remains.
+**A far builder's own upload** had few connections, since builders were given no lanes. One builder a second now gets 48, from an allowance apart from the fixes'. What comes over them fills whole batches for the followers.
+`TestOnlyAFarPublisherUploadsOverLanes` and `TestAFarmOfBuildersLeavesAFixItsLanes` fail without that. It costs a leader up to 48 handshakes a second, and a far builder on a slow uplink [what it costs a publisher](far-publisher-on-a-slow-uplink-loses-time.md).

@@ -1,0 +1,63 @@
+#!/usr/bin/env python3
+"""Run after ../full-size/add-trace.py, in the same copy. Adds the steps of a failover, in publishers and origin nodes. Every event begins with "far."."""
+import os, re
+open("internal/trace/span.go", "w").write('''package trace
+import ("fmt"; "time")
+func Far(event string, words ...any) { Line(append([]any{"far." + event}, words...)...) }
+func Span(event string, words ...any) func() {
+	began := time.Now()
+	return func() { Far(event, append(words, fmt.Sprint("took=", time.Since(began).Milliseconds()))...) }
+}
+''')
+def put(path, t):
+    if "internal/trace" not in t: t = re.sub(r"(?m)^package \w+$", r'\g<0>\nimport "github.com/harborline/slipway/internal/trace"', t, 1)
+    open(path, "w").write(t)
+def after(path, old, new):
+    path = "internal/" + path; t = open(path).read()
+    if old not in t: return print("skipped", path, old)
+    put(path, t.replace(old, new.replace("trace.Line", "trace.Far").replace("@", old), 1))
+def span(path, func, args="", cond="true"):
+    path = "internal/" + path; t = open(path).read()
+    m = re.search(r"(?m)^func (\([^)]*\) )?" + func + r"\(.*\{\n", t)
+    if not m: return print("skipped", path, func)
+    put(path, t[:m.end()] + 'if %s { defer trace.Span("%s", %s)() }\n' % (cond, func, args) + t[m.end():])
+after("protocol/control/attempt.go", "\ta.answered, a.timedOut, a.doubt = false, false, nil\n", '''@if len(path) > 8 && path[4:9] != "peer/" && path[4:9] != "piece" && path[4:9] != "fleet" && path[4:9] != "check" || len(path)<=8 { t0 := time.Now(); defer func() { trace.Line("post", a.node, a.via, path[:min(len(path), 14)], a.answered, fmt.Sprint("took=", time.Since(t0).Milliseconds())) }() }\n''')
+span("protocol/control/wide.go", "sendOver", "try.node, object.DataSize(records)")
+span("protocol/control/search.go", "find")
+span("protocol/control/confirm.go", "poll", "likely")
+span("protocol/control/inquiry.go", "await", "*doubt", "doubt != nil")
+span("protocol/control/tenure.go", "awaitSuccessor")
+span("publish/resend.go", "resend")
+span("publish/publish.go", "prepare")
+span("publish/publish.go", "send")
+span("publish/publish.go", "report")
+span("publish/publish.go", "fill")
+span("publish/publish.go", "attempt")
+after("protocol/control/stripe/sender.go", "\t\ts.giveUp(ErrGaveUp)\n", '@trace.Line("lanes-gave-up", s.maxLanes)\n')
+after("origin/leader.go", "\telected := time.Now()\n", '@trace.Line("ELECTED")\n')
+after("origin/leader.go", "\tl.gateway.leader.Store(leader) // callers are admitted from here on\n", '@trace.Line("ADMITS")\n')
+after("origin/leader.go", "\t\tstatus := l.members.Refresh()\n", '@if status.Leader.ID != lastL { lastL = status.Leader.ID; trace.Line("LEADER", lastL) }\n')
+after("origin/leader.go", "\tvar ledTerm uint64 // 0 unless leading\n", "@var lastL uint64\n")
+span("origin/lostdata.go", "surveyMirrors")
+span("origin/publication.go", "run", "p.Stage")
+span("origin/publication.go", "prepare")
+span("origin/publication.go", "fetchMissing")
+span("origin/turns.go", "commit")
+span("origin/draft.go", "store")
+span("origin/draft.go", "decide")
+span("origin/replication/leader.go", "sendTree", "ahead")
+after("origin/replication/leader.go", "\t\t\trequest.Pushed = slices.Concat(pushed, newNodes)\n", '@trace.Line("pushed", m.ID, len(pushed), "of", objects, bytes)\n')
+span("origin/replication/follower.go", "fetchTree", "len(request.Pushed), len(request.Objects)")
+span("origin/replication/follower.go", "fetchBatch", "len(request.Pushed), len(request.Objects)", "!request.Staged")
+span("origin/replication/resend.go", "Resend", "len(ids)")
+span("origin/replication/bulk.go", "keepLanesOpen", "to.ID, lanes")
+after("origin/replication/bulk.go", "\troute := l.openRoute(ctx, to, lanes)\n", '@trace.Line("open-lanes", to.ID, lanes)\n')
+span("origin/fetch.go", "FetchEntries", "len(entries)")
+span("origin/fetch.go", "gatherLatest", "len(trees)")
+after("protocol/control/stripe/sender.go", "\t\ts.spares.noteHandshake(time.Since(began))\n", '@if s.lanes-s.opening == 1 || s.opening == 0 && s.spares.wanted <= 0 { trace.Line("lanes-open", s.lanes-s.opening, s.maxLanes, time.Since(began).Milliseconds()) }\n')
+after("protocol/control/stripe/sender.go", "\tb.ended = true\n", '@if len(s.queue) == 0 && len(s.flights) <= 1 { trace.Line("lanes-idle", s.lanes, s.window, s.fastest.Milliseconds(), s.typical.Milliseconds(), s.trouble) }\n')
+after("origin/consensus/replica/election.go", "\tr.suspect(id, why)\n", '@trace.Line("lost", id, r.patienceWith(id), r.election.successor, why)\n')
+after("origin/consensus/replica/election.go", "\tr.election.due = r.soon()\n\tmust(r.raft.Campaign())\n", '@trace.Line("campaign")\n')
+span("origin/registrar.go", "newRegister")
+span("origin/clock.go", "readOthers")
+span("origin/leader.go", "initialize")
