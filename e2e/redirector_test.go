@@ -104,13 +104,34 @@ func TestWgetSplicesNothingAtACDNThatHidesItsRange(t *testing.T) {
 	}
 }
 
-func TestKnownACacheThatHidesARangeFromTheRedirectorSplicesADownload(t *testing.T) {
-	need(t, "curl", "nginx", "wget")
+// changedLinkBehindCache is changedLinkSite with $LINK at an nginx cache, which drops Range.
+func changedLinkBehindCache(t *testing.T) *site {
 	s := changedLinkSite(t)
 	front := s.startCDN(s.sh(`printf %%s "$LINK" | cut -d/ -f3 | tr -d '\n'`))
+	s.env = append(s.env, "LINK=http://"+front+"/iso")
 	s.awaitOutput("2", "curl -fs http://%s/-/latest", front)
+	return s
+}
+
+func TestACacheThatHidesARangeFromTheRedirectorSplicesNothing(t *testing.T) {
+	need(t, "curl", "nginx", "wget")
+	s := changedLinkBehindCache(t)
+	for _, download := range []string{"wget -qc -t 1", "wget -qc -t 1 --trust-server-names", "curl -fsLO -C -"} {
+		s.sh("rm -f *.iso; %s $LINK/daily.iso; cmp daily.iso tree/iso/daily.iso", download)
+		s.sh("head -c 1048576 tree/iso/stable.iso > stable.iso")
+		s.eventually("a write-once file was resumed", func() bool { // which needs the checkpoint, and a mirror that answers in time
+			_, err := s.try("%s $LINK/stable.iso", download)
+			return err == nil
+		})
+		s.sh("cmp stable.iso tree/iso/stable.iso; cp begun daily.iso; if %s $LINK/daily.iso; then exit 1; fi; cmp daily.iso begun", download)
+	}
+}
+
+func TestKnownACDNThatHidesARangeFromTheRedirectorSplicesWgetsDownload(t *testing.T) {
+	need(t, "curl", "nginx", "wget")
+	s := changedLinkBehindCache(t)
 	var fault error
-	if _, err := s.try("cp begun daily.iso; wget -qc http://%s/iso/daily.iso || exit 0; cmp daily.iso tree/iso/daily.iso", front); err != nil {
+	if _, err := s.try("cp begun daily.iso; wget -qc -t 1 --header 'Via: 1.1 cdn' $LINK/daily.iso || exit 0; cmp daily.iso tree/iso/daily.iso"); err != nil {
 		fault = errors.New("wget exits 0 with parts of two files")
 	}
 	testbug.Known(t, "cdn-that-hides-a-range-splices-a-download", fault)

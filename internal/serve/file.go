@@ -38,6 +38,9 @@ func (f *fileHandler) file(w *reply, r *http.Request, c *content, mediaType []st
 	if partial {
 		return body.serveRanges(w, parts)
 	}
+	if w.asPartial {
+		w.WriteHeader(http.StatusPartialContent)
+	}
 	if sent, err := body.serveCompressed(w, r, coding); sent {
 		return err
 	}

@@ -91,6 +91,9 @@ func (x Exchange) Sent() int64 { return x.reply.bodyBytes }
 // MarkPinned lets caches keep the response as they do one from a pinned URL.
 func (x Exchange) MarkPinned(root trust.SignedRoot) { pinned(x.reply.Header(), root) }
 
+// CallPartial gives a whole file the status 206. It gets no Content-Range, for which Varnish would refuse it.
+func (x Exchange) CallPartial() { x.reply.asPartial = true }
+
 // SendPath sends the file or the listing that a path leads to.
 func (x Exchange) SendPath(root trust.SignedRoot, path string) error {
 	return x.files.sendPath(x.reply, x.Request, root, path)

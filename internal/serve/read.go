@@ -30,11 +30,19 @@ type fileHandler struct {
 	redirects bool // [Settings.RedirectByHash]
 }
 
+// QueryWhole marks a pinned URL to which a redirector has sent what it took for a new download, though a cache may have hidden a range.
+const QueryWhole = "whole"
+
+var errMayHaveChanged = refusal{http.StatusPreconditionFailed, "this path may have had other content, so a resumed download could mix two files: fetch it whole"}
+
 // read answers /v/N/PATH and /v/TAG/PATH.
 func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 	number, path, _ := strings.Cut(rest, "/")
 	if err := checkPathLength(path); err != nil {
 		return err
+	}
+	if r.URL.RawQuery == QueryWhole && ResumesBlindly(r) {
+		return errMayHaveChanged
 	}
 	root, release, err := f.versions.acquireInPath(r.Context(), number)
 	if err != nil {

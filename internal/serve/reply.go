@@ -29,6 +29,7 @@ type reply struct {
 	bodyBytes  int64
 	begun      bool
 	last       bool // the connection is to end with it
+	asPartial  bool // see [Exchange.CallPartial]
 	asked      time.Time
 	delay      time.Duration // until the reply began
 	// releaseVersion ends the hold on the version whose file is being sent. It may be called twice.

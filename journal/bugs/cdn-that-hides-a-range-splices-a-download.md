@@ -1,17 +1,36 @@
 # A CDN that hides a range splices a download
 
-State: open; a limit of any server behind such a cache
+State: fixed for curl that is sent to a mirror, and for wget behind nginx or Varnish 7.1; open for wget behind a cache that names itself, and for Wget2
 
 **Found by** a model that followed up a lead from reading the redirector.
 
-**How it showed.** Behind a plain nginx cache, `wget -c` got the whole new image, skipped what it had, and exited 0 with parts of two.
+**How it showed.** Behind a plain nginx cache, `wget -c` got the whole new image, skipped what it had, and exited 0 with parts of two. `curl -C -` was redirected, and took its range to the mirror.
 
-**Cause.** The cache drops `Range`, so the resume reaches the redirector as the very bytes of a new download. One answer must serve both, and wget takes any answer that a new download can use as one to skip into.
+**Cause.** The cache drops `Range`, so the resume reaches the redirector as the very bytes of a new download. One answer must serve both.
 
-**Fix.** None at the redirector. The guide now says that a cache must pass `Range` on, as the packaged nginx file does. The case passes for that reason alone.
+**A wrong guess** was that wget takes any answer that a new download can use as one to skip into, so that no fix was possible. [A script](../experiments/hidden-range/answers.py) then tried 72 forms of answer through nginx 1.22, with wget 1.21 and curl 7.88:
 
-**Test.** `TestKnownACacheThatHidesARangeFromTheRedirectorSplicesADownload` is expected to fail.
+| The answer | wget: new; resume | curl: new; resume |
+|---|---|---|
+| 200 | Whole; spliced | Whole; fails, unless the cache may keep it |
+| 206, with the range of the whole file | Whole; fails | Whole; fails |
+| **206, with no `Content-Range` (kept, for wget)** | Whole; fails | Whole; fails |
 
-**Cost.** None.
+The second was built first. Varnish 7.1, which hides ranges too, refuses it, so that every new download failed. It passes the third on.
+aria2 refuses that resume too. Wget2 still ends with a wrong file.
 
-**What failed.** These were weighed, and not built. Refusing wget through any proxy refuses every new download too, and the case's cache sends no header that shows it. Remembering what each address began refuses an honest second download. A redirect to a mirror's URL that refuses ranges would work, but needs a new kind of URL on every mirror, and a mirror with no such cache before it.
+**Fix.** By a model, for paths that aren't write-once.
+
+- wget that seems to come through a proxy gets that 206. Its own requests say `Connection: Keep-Alive`, which no proxy passes on.
+- curl that comes through a proxy is redirected to a URL with `?whole`, at which a mirror refuses a blind resume. Serving curl itself would also do, but would move every image behind a TLS proxy from the mirrors to the redirector.
+
+**Test.** `TestACacheThatHidesARangeFromTheRedirectorSplicesNothing`. The case passes with its check of the guide taken out.
+
+**Cost.** A 206 that wasn't asked for is outside RFC 9110. wget tries its refused resume 20 times before it gives up.
+
+**What remains.** `TestKnownACDNThatHidesARangeFromTheRedirectorSplicesWgetsDownload` is expected to fail.
+
+- A cache that sends `Via` or `CDN-Loop` gets 200 as before. Commercial CDNs couldn't be tried, and one that refused the 206 would fail every new download. To try: send wget to `?whole` too, at a mirror that a sample has shown to refuse it.
+- curl is still spliced at a mirror of 0.8.0 or one behind its own CDN, and behind a cache that speaks HTTP/1.1 and adds no header at all. Behind Varnish it is also spliced when no mirror has the file, since Varnish cuts the range from the 200. The 206 would cure that, but scripts check for curl's 200.
+
+**What else was weighed.** Refusing wget through any proxy refuses every new download too. Remembering what each address began refuses an honest second download.

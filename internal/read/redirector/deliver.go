@@ -76,6 +76,10 @@ func (d *deliverer) deliver(r *request, from source) error {
 		}
 	}
 	lasting := blind || (r.mayResumeElsewhere() || r.fromCDN()) && d.isLasting(r, from)
+	if from.entry.Size > 0 && r.mayBeWgetsResume() && !d.isLasting(r, from) {
+		// Given 200, a resume skips what it has. Given all of the file as 206, it fails, and a new download succeeds.
+		r.CallPartial()
+	}
 	if !r.isDownload() || r.mayResumeElsewhere() && !lasting || r.fromCDN() && lasting {
 		return d.send(r, from, lasting || from.pinned)
 	}
@@ -84,7 +88,11 @@ func (d *deliverer) deliver(r *request, from source) error {
 		return d.send(r, from, from.pinned)
 	}
 	h["Digest"] = []string{string(base64.StdEncoding.AppendEncode(append(make([]byte, 0, 64), "SHA-256="...), from.entry.Sum[:]))}
-	h["Location"] = []string{holder.Link(r.path)}
+	link := holder.Link(r.path)
+	if r.mayBeCurlsResume() && !d.isLasting(r, from) {
+		link += "?" + serve.QueryWhole
+	}
+	h["Location"] = []string{link}
 	r.Reply().WriteHeader(http.StatusFound)
 	d.downloads.count(r, holder.Name, from.entry.Size)
 	return nil
@@ -184,7 +192,7 @@ func (d *deliverer) cameByHTTPS(r *request) bool {
 // choose returns the mirror for a download, unless there is none, or the client's last one seems to have failed it.
 func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) {
 	download := d.download(r, from)
-	download.MayCache = !r.isHead() && r.Header["Range"] == nil
+	download.MayCache = r.asksForAll()
 	download.Unforgiving = r.isApt()
 	if r.isPacman() {
 		signature, err := d.mirrors.Manifests.Find(r.Context(), from.root, r.path+".sig")

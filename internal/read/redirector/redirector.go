@@ -15,7 +15,7 @@
 //
 // Invariants:
 //   - All that one command reads fits one version, and no visit gets a lower version than an earlier one did, even across restarts.
-//   - No redirect has a query, or leads to other bytes than the path has in the version that was chosen.
+//   - No redirect leads to other bytes than the path has in the version that was chosen. Only curl's may have a query.
 //   - A download resumes blindly only if its path is write-once, or its client checks the hash.
 package redirector
 

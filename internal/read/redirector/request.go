@@ -107,6 +107,20 @@ func (r *request) mayResumeElsewhere() bool {
 	return r.client == downloader || r.client == unknownClient && r.kind != filename.Package
 }
 
+// mayBeWgetsResume reports whether wget seems to ask for a whole file through a cache such as nginx's, which drops a resume's range.
+// CDNs, which name themselves, are left out, since one might refuse a partial answer that they haven't asked for.
+func (r *request) mayBeWgetsResume() bool {
+	isDirect := !r.isProxied() && r.Header.Get("Connection") == "Keep-Alive"
+	return strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.asksForAll() && !isDirect && r.Header["Via"] == nil && !r.fromCDN()
+}
+
+// mayBeCurlsResume reports whether curl seems to ask for a whole file through any proxy. It would take a hidden range to the mirror.
+func (r *request) mayBeCurlsResume() bool {
+	return strings.HasPrefix(r.UserAgent(), "curl/") && r.asksForAll() && (r.isProxied() || !r.ProtoAtLeast(1, 1))
+}
+
+func (r *request) asksForAll() bool { return !r.isHead() && r.Header["Range"] == nil }
+
 // fromCDN reports whether a cache asks that would keep the file (RFC 8586).
 func (r *request) fromCDN() bool { return r.Header["Cdn-Loop"] != nil }
 

@@ -135,6 +135,8 @@ type record struct {
 	Writers  []ballot      `json:"writers,omitempty"`
 	Version  uint64        `json:"version,omitempty"`
 	Quiet    time.Duration `json:"quiet,omitempty"`
+	// Stale repeats the trail's, since it is the one part that 0.8.0 keeps. Redirectors of both releases then agree on [visit.MaxStale].
+	Stale time.Duration `json:"stale,omitempty"`
 	// Trail is missing from a visit that 0.8.0 wrote.
 	Trail *visit.Trail `json:"trail,omitempty"`
 }
@@ -143,6 +145,9 @@ func recordOf(key Key, s slot) record {
 	r := record{Key: key, Promised: s.promised, Accepted: s.accepted, Writers: s.writers, Version: s.visit.Version}
 	if r.Version != 0 {
 		r.Quiet, r.Trail = time.Since(s.visit.Last), &s.visit.Trail
+		if s.visit.Stale > 0 {
+			r.Stale = s.visit.Stale + r.Quiet
+		}
 	}
 	return r
 }
@@ -151,6 +156,9 @@ func (r record) slot() slot {
 	s := slot{promised: r.Promised, accepted: r.Accepted, writers: r.Writers}
 	if r.Version != 0 {
 		s.visit = visit.Visit{Version: r.Version, Last: time.Now().Add(-r.Quiet), Trail: *cmp.Or(r.Trail, new(visit.Unknown()))}
+		if r.Trail == nil {
+			s.visit.Stale = max(r.Stale-r.Quiet, 0)
+		}
 	}
 	return s
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
@@ -26,6 +27,29 @@ func TestAVisitThatReleaseEightSavedKeepsItsVersion(t *testing.T) {
 	if got := s.visit.Ask(visit.Request{Path: "b/InRelease", Role: visit.Entry}, visit.Offer{Version: 4}, s.visit.Last); got.Version != 3 {
 		t.Errorf("it goes on with version %d", got.Version)
 	}
+}
+
+// 0.8.0 passes a record on without its trail.
+func TestKnownAPollerMovesSoonThoughAPeerIsOfReleaseEight(t *testing.T) {
+	var fault error
+	testnet.Bubble(t, func(t *testing.T) {
+		s, began := slot{visit: visit.Visit{Version: 1, Last: time.Now()}}, time.Now()
+		offer := visit.Offer{Version: 2, Differs: func(string, uint64, uint64) bool { return true }}
+		for s.visit.Version == 1 {
+			if time.Since(began) > visit.MaxStale+time.Minute {
+				t.Fatal("it never moves")
+			}
+			r := recordOf(7, s)
+			r.Trail = nil
+			s = r.slot()
+			time.Sleep(2 * time.Second)
+			s.visit = s.visit.Ask(visit.Request{Path: "InRelease", Role: visit.Entry}, offer, time.Now())
+		}
+		if took := time.Since(began); took > 2*visit.Patience {
+			fault = fmt.Errorf("it is stale for %v", took)
+		}
+	})
+	testbug.Known(t, "poller-stays-stale-while-redirectors-are-of-two-releases", fault)
 }
 
 func TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion(t *testing.T) {
