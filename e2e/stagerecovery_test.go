@@ -46,3 +46,21 @@ func TestWhenSpreadGoesOnAfterARecovery(t *testing.T) {
 	d.origin.Nodes[0].Start()
 	d.sh(untilSpreading)
 }
+
+func TestARecoveredStageUndoesNoRevertThatNoServerKept(t *testing.T) {
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh("for job in bad good; do mkdir $job; echo $job >$job/$job; slipway publish $job --stage $job; done; slipway backup old")
+	d.sh("mkdir urgent later; cp bad/bad urgent; echo 1 >later/later")
+	d.sh("slipway publish urgent --base 1 --allow-staged bad; slipway revert 2; slipway publish later --base 3")
+	d.sh("rm -r mirror") // so that it has only the newest
+	d.startMirror()
+	for _, head := range []int{4, 1000000001} { // the first recovery must pass on what it knows
+		d.awaitLatest(d.mirror, head)
+		d.loseDisk()
+		d.recover(true, "Stages kept: bad@1, good@1.", "--backup old --mirror http://"+d.mirror)
+		d.origin.Nodes[0].Start()
+	}
+	d.wantExit(3, "version 3 has reverted", "slipway stage resume bad; slipway publish --from-stage bad")
+	d.want("2000000002", "slipway stage resume good >&2; slipway publish --from-stage good")
+}

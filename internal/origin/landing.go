@@ -6,9 +6,9 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
-	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/sequencer"
+	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
@@ -58,7 +58,11 @@ func (p *publication) readPast(ctx context.Context) (reverted bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	reverted, err = p.staged.ReadPast(ctx, current, func() []trust.SignedRoot { return view(p.replica, (*state.State).Roots) })
+	reverted, err = p.staged.ReadPast(ctx, current, func() stage.Versions {
+		return view(p.replica, func(s *state.State) stage.Versions {
+			return stage.Versions{Retained: s.Roots(), Reverted: s.Checkpoint().Reverted()}
+		})
+	})
 	if errors.Is(err, fail.ErrCorrupt) {
 		return false, awaitRepair(err)
 	}

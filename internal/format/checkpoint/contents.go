@@ -35,6 +35,7 @@ const (
 	members      section = 'm'
 	oldIDs       section = 'u'
 	recoveries   section = 'r'
+	reverted     section = 'b'
 	revisions    section = 'o'
 	signedOrders section = 'p'
 	stages       section = 's'
@@ -74,7 +75,8 @@ type Contents struct {
 	Endings     []Ending
 	EndingsFrom uint64
 	Paths       PathRules
-	Warrants    []Warrant // unverified
+	Reverted    []Reverted // the latest, oldest first
+	Warrants    []Warrant  // unverified
 }
 
 // A Version is the ID of the root that has a number.
@@ -237,7 +239,7 @@ func asNumber(value string) uint64 {
 
 // Contents decodes the checkpoint. It fails only for one that no origin would sign.
 func (c *Checkpoint) Contents() (Contents, error) {
-	all := Contents{Tags: c.Tags()}
+	all := Contents{Tags: c.Tags(), Reverted: c.Reverted()}
 	var err error
 	table := c.table()
 	if all.Versions, err = readRing(table, versions, readVersion); err != nil {

@@ -64,6 +64,9 @@ func (d *Draft) Add(all Contents) {
 	for _, e := range all.Endings {
 		d.AddEnding(e)
 	}
+	for _, r := range all.Reverted {
+		d.AddReverted(r)
+	}
 	for _, g := range all.Grants {
 		d.SetGrant(g)
 	}

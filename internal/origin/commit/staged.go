@@ -93,7 +93,7 @@ func (t *transaction) heedUnseen(ctx context.Context, c manifest.Change, unseen 
 	case replaces && unseen.Change:
 		return manifest.Entry{}, nil
 	case (bringsBack || replaces) && unseen.Lost && *doubt == nil:
-		*doubt = refuse(fail.ErrConflict, "conflict: nothing was published, because damage has lost the record of some versions, which may have reverted "+
+		*doubt = refuse(fail.ErrConflict, "conflict: nothing was published, because damage or a recovery has lost the record of some versions, which may have reverted "+
 			`a staged file such as %q; the stage has no other conflict, so check "slipway stage show %s", and land with --overwrite`, c.Path, t.FromStage.Name)
 	}
 	return c.Old, err

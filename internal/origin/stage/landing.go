@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
-	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -68,8 +67,8 @@ type Landing interface {
 	// ReadThrough returns the last revision that it has taken in.
 	ReadThrough() uint64
 	// ReadPast takes in the versions since the stage began, and reports whether one that it hadn't read may have reverted a path that lands.
-	// It calls retained only if the audit log has lost some.
-	ReadPast(ctx context.Context, now state.Record, retained func() []trust.SignedRoot) (reverted bool, _ error)
+	// It calls versions only if the audit log has lost some.
+	ReadPast(ctx context.Context, now state.Record, versions func() Versions) (reverted bool, _ error)
 }
 
 // Landing returns the one that lands a stage's revisions.
@@ -105,9 +104,9 @@ func (l *landing) Unseen() commit.Unseen { return l.past.unseenBy(l.yielded) }
 
 func (l *landing) ReadThrough() uint64 { return l.readThrough }
 
-func (l *landing) ReadPast(ctx context.Context, now state.Record, retained func() []trust.SignedRoot) (reverted bool, _ error) {
+func (l *landing) ReadPast(ctx context.Context, now state.Record, versions func() Versions) (reverted bool, _ error) {
 	isFirst, read := !l.past.isRead, l.past.through
-	if err := l.past.read(ctx, now, retained); err != nil || isFirst || l.past.lastReverted <= read {
+	if err := l.past.read(ctx, now, versions); err != nil || isFirst || l.past.lastReverted <= read {
 		return isFirst || l.past.lost.version > read, err
 	}
 	if err := l.readNames(ctx); err != nil {

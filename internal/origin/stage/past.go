@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/harborline/slipway/internal/base/fail"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -30,8 +31,16 @@ type past struct {
 	// These have each path's last such version. Unless some revisions have ended, only reverts are kept.
 	reverted, changed, landed map[pathHash]moment
 	lastReverted              uint64
-	// lost is the last version whose act is damaged, and whose tree has gone.
+	// unkept is reverted for the versions whose trees have gone, by [checkpoint.ShortHash].
+	unkept map[uint64]moment
+	// lost is the last version whose act is damaged or was never found, and whose tree has gone.
 	lost moment
+}
+
+// Versions is what is known of them outside the audit log.
+type Versions struct {
+	Retained []trust.SignedRoot
+	Reverted []checkpoint.Reverted
 }
 
 // A moment is a version, with the stage's first revision that follows it in the audit log.
@@ -41,7 +50,10 @@ type moment struct {
 }
 
 func newPast(o Objects, stage state.Stage) *past {
-	return &past{objects: o, stage: stage, reverted: map[pathHash]moment{}, changed: map[pathHash]moment{}, landed: map[pathHash]moment{}}
+	return &past{
+		objects: o, stage: stage, unkept: map[uint64]moment{},
+		reverted: map[pathHash]moment{}, changed: map[pathHash]moment{}, landed: map[pathHash]moment{},
+	}
 }
 
 // settle gives a history what only the audit log can tell.
@@ -55,7 +67,13 @@ func (p *past) settle(h history) history {
 func (p *past) unseenBy(h history) (unseen commit.Unseen) {
 	path := hashOf(h.Path)
 	isUnseen := func(m moment) bool { return m.version > p.landed[path].version && h.accepted.precedes(m) }
-	if revert := p.reverted[path]; isUnseen(revert) {
+	revert := p.reverted[path]
+	if len(p.unkept) > 0 {
+		if other := p.unkept[checkpoint.ShortHash(h.Path)]; other.version > revert.version {
+			revert = other
+		}
+	}
+	if isUnseen(revert) {
 		unseen.Revert, unseen.Unsure = revert.version, revert.unsure
 	}
 	unseen.Change = h.undated && isUnseen(p.changed[path])
@@ -69,7 +87,7 @@ func (p *past) hasEnded() bool {
 }
 
 // read goes back through the audit log, as far as it has yet to.
-func (p *past) read(ctx context.Context, now state.Record, retained func() []trust.SignedRoot) error {
+func (p *past) read(ctx context.Context, now state.Record, versions func() Versions) error {
 	first := p.stage.Revisions[0]
 	from := max(first.Before, p.through+1)
 	at := moment{version: math.MaxUint64, nextRevision: math.MaxUint64}
@@ -86,7 +104,7 @@ func (p *past) read(ctx context.Context, now state.Record, retained func() []tru
 			continue
 		}
 		if gap != nil && act.Version != 0 {
-			newest, gap = max(newest, p.readVersions(ctx, retained(), max(from, act.Version+1), *gap)), nil
+			newest, gap = max(newest, p.readVersions(ctx, versions(), max(from, act.Version+1), *gap)), nil
 		}
 		if number, own := p.ownRevision(act.Subject); own && act.Action == control.Staged {
 			at.nextRevision = number
@@ -110,7 +128,7 @@ func (p *past) read(ctx context.Context, now state.Record, retained func() []tru
 		}
 	}
 	if gap != nil {
-		newest = max(newest, p.readVersions(ctx, retained(), from, *gap))
+		newest = max(newest, p.readVersions(ctx, versions(), from, *gap))
 	}
 	p.isRead, p.through = true, newest
 	return nil
@@ -163,9 +181,10 @@ func keepLater(in map[pathHash]moment, path pathHash, at moment) {
 }
 
 // readVersions compares the trees of the versions that the log lacks, from one and before another, and returns the last.
-// Any deletion among them may have been a revert. Those that a recovery has adopted and no server had are not held
-// against the stage, which has been resumed since: mirrors skip versions, so that would refuse nearly every one.
-func (p *past) readVersions(ctx context.Context, roots []trust.SignedRoot, from uint64, before moment) (last uint64) {
+// Any deletion among them may have been a revert. Those that a recovery has adopted and no server had are held
+// against the stage only for what the checkpoint says that they reverted: mirrors skip versions, so nearly every stage would be refused.
+func (p *past) readVersions(ctx context.Context, known Versions, from uint64, before moment) (last uint64) {
+	roots := known.Retained
 	if len(roots) == 0 {
 		return 0
 	}
@@ -184,7 +203,7 @@ func (p *past) readVersions(ctx context.Context, roots []trust.SignedRoot, from 
 		}
 		isKnown := i >= 0 && roots[i].Version == at.version && (roots[i].Parent.IsZero() || roots[i].Parent == parent.ID())
 		if !isKnown || !p.noteChanges(manifest.Diff(ctx, p.objects.Store.Nodes(), parent.Tree, roots[i].Tree), at) {
-			if at.version > p.lost.version && !before.unsure {
+			if mayBeAny := p.noteUnkept(known.Reverted, from, at); at.version > p.lost.version && (!before.unsure || mayBeAny) {
 				p.lost = at
 			}
 			break
@@ -192,6 +211,17 @@ func (p *past) readVersions(ctx context.Context, roots []trust.SignedRoot, from 
 		at.version = parent.Version
 	}
 	return last
+}
+
+// noteUnkept takes in what some versions have reverted, from one up to a moment. It reports whether that may be any path.
+func (p *past) noteUnkept(reverted []checkpoint.Reverted, from uint64, last moment) (mayBeAny bool) {
+	for _, r := range reverted {
+		if r.Version >= from && r.Version <= last.version && r.Version > p.unkept[r.Path].version {
+			p.unkept[r.Path] = moment{version: r.Version, nextRevision: last.nextRevision}
+			mayBeAny = mayBeAny || r.Path == checkpoint.AnyPath
+		}
+	}
+	return mayBeAny
 }
 
 func (p *past) noteChanges(changes iter.Seq2[manifest.Change, error], at moment) (known bool) {

@@ -1,10 +1,10 @@
 package stage
 
 import (
-	"errors"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -12,7 +12,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -64,7 +63,7 @@ func TestARevertIsFoundWhateverTheAuditLogHasLost(t *testing.T) {
 		for _, act := range c.acts {
 			now.Pending = append(now.Pending, state.Entry{Act: act})
 		}
-		if err := p.read(t.Context(), now, func() []trust.SignedRoot { return c.retained }); err != nil {
+		if err := p.read(t.Context(), now, func() Versions { return Versions{Retained: c.retained} }); err != nil {
 			t.Fatal(err)
 		}
 		if got := p.unseenBy(history{Change: link("f", "bad"), accepted: acceptanceOf(revision)}); got != c.want {
@@ -73,22 +72,27 @@ func TestARevertIsFoundWhateverTheAuditLogHasLost(t *testing.T) {
 	}
 }
 
-func TestKnownARevertThatARecoveryHasNoTraceOfIsNotUndone(t *testing.T) {
+// A recovery has found version 4, and neither of the two that came since the stage began.
+func TestARevertThatOnlyTheCheckpointTellsOfIsNotUndone(t *testing.T) {
+	o := Objects{Store: testrepo.Must(store.Open(t.TempDir(), store.Options{NoReserve: true}))}
+	defer o.Store.Close()
 	revision := state.Revision{Number: 1, Before: 2}
-	p := newPast(Objects{Store: testrepo.Must(store.Open(t.TempDir(), store.Options{NoReserve: true}))}, state.Stage{Name: "s", Opened: 1, Last: 1, Revisions: []state.Revision{revision}})
-	defer p.objects.Store.Close()
 	now := state.Record{Pending: []state.Entry{
-		{Act: control.Act{Action: control.Published, Version: 4, PathsUnknown: true}}, // 2 has published the file, and 3 reverted it
+		{Act: control.Act{Action: control.Published, Version: 4, PathsUnknown: true}},
 		{Act: control.Act{Action: control.Recovered, Version: trust.EpochSize + 1}},
 	}}
-	if err := p.read(t.Context(), now, func() []trust.SignedRoot {
-		return []trust.SignedRoot{{Root: trust.Root{Version: 4, Parent: object.Sum(nil)}}}
-	}); err != nil {
-		t.Fatal(err)
+	own, other := checkpoint.ShortHash("f"), checkpoint.ShortHash("other")
+	for revert, want := range map[checkpoint.Reverted]commit.Unseen{
+		{Version: 3, Path: own}: {Revert: 3}, {Version: 4, Path: own}: {Revert: 4}, {Version: 3, Path: checkpoint.AnyPath}: {Lost: true},
+		{Version: 3, Path: other}: {}, {Version: 1, Path: own}: {}, {Version: 1}: {}, {Version: trust.EpochSize + 2}: {},
+	} {
+		p := newPast(o, state.Stage{Name: "s", Opened: 1, Last: 1, Revisions: []state.Revision{revision}})
+		known := Versions{Retained: []trust.SignedRoot{{Root: trust.Root{Version: 4, Parent: object.Sum(nil)}}}, Reverted: []checkpoint.Reverted{revert}}
+		if err := p.read(t.Context(), now, func() Versions { return known }); err != nil {
+			t.Fatal(err)
+		}
+		if got := p.unseenBy(history{Change: link("f", "bad"), accepted: acceptanceOf(revision)}); got != want {
+			t.Errorf("with %+v, got %+v", revert, got)
+		}
 	}
-	var fault error
-	if p.unseenBy(history{Change: link("f", "bad"), accepted: acceptanceOf(revision)}) == (commit.Unseen{}) {
-		fault = errors.New("the file would land")
-	}
-	testbug.Known(t, "revert-that-no-server-kept-is-undone-by-a-recovered-stage", fault)
 }

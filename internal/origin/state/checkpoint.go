@@ -45,6 +45,8 @@ type Restart struct {
 	// Endings and EndingsFrom are as in [checkpoint.Contents].
 	Endings     []checkpoint.Ending `json:"endings,omitempty"`
 	EndingsFrom uint64              `json:"endings_from,omitempty"`
+	// Reverted are too. They need [Version9].
+	Reverted []checkpoint.Reverted `json:"reverted,omitempty"`
 	// Paths are the rules that the witnesses knew of.
 	Paths checkpoint.PathRules `json:"paths,omitzero"`
 	// Warrants are those that the recovery has dealt with.
@@ -100,6 +102,9 @@ func (s *State) firstContents(r Restart) checkpoint.Contents {
 	if s.AtVersion8() {
 		all.Paths, all.Warrants = r.Paths, r.Warrants
 	}
+	if s.AtVersion9() {
+		all.Reverted = r.Reverted
+	}
 	all.Tags = s.tagsAfterRecovery(r.Tags)
 	for _, root := range s.roots {
 		all.Versions = append(all.Versions, checkpoint.Version{Number: root.Version, Root: root.ID()})
@@ -132,6 +137,7 @@ type unsigned struct {
 	tag          *checkpoint.Tag
 	stages       bool
 	endings      []checkpoint.Ending
+	reverted     []checkpoint.Reverted
 	paths        checkpoint.PathRules
 	warrants     []checkpoint.Warrant
 }
@@ -177,6 +183,9 @@ func (s *State) signChanges(c Command) error {
 	}
 	for _, e := range changed.endings {
 		draft.AddEnding(e)
+	}
+	for _, r := range changed.reverted {
+		draft.AddReverted(r)
 	}
 	if s.AtVersion7() {
 		draft.SetRevisions(uint64(s.Staged.Revisions()))

@@ -90,6 +90,9 @@ func (s *State) publish(by credential.Identity, p Publish, now time.Time) Result
 	if landed.Made && p.Digest != "" {
 		s.Requests.noteRevert(p.Undoes, p.UndoesIn)
 	}
+	if landed.Made && p.Undoes != "" && s.AtVersion9() {
+		s.unsigned.reverted = append(s.unsigned.reverted, revertedBy(landed.Version, p.Next.Paths)...)
+	}
 	if p.Landing != nil {
 		s.land(*p.Landing)
 		landed.FromStage = &p.Landing.StageRevision

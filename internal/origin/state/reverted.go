@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -29,6 +30,17 @@ func (q *requests) noteRevert(undoes string, folders []control.Path) {
 			r.Reverted = slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Reverted, folders))))
 		}
 	}
+}
+
+// revertedBy takes a revert's [Draft.Paths].
+func revertedBy(version uint64, paths []control.Path) (all []checkpoint.Reverted) {
+	if len(paths) == 0 || len(paths) > checkpoint.MaxRevertedPaths {
+		return []checkpoint.Reverted{{Version: version, Path: checkpoint.AnyPath}}
+	}
+	for _, path := range paths {
+		all = append(all, checkpoint.Reverted{Version: version, Path: checkpoint.ShortHash(string(path))})
+	}
+	return all
 }
 
 // madeVersion returns the version that first had the request's changes, or 0.

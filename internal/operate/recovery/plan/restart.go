@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -39,9 +40,26 @@ func (d *decision) describeFirstCheckpoint() {
 	for _, number := range slices.Sorted(maps.Keys(dates)) {
 		first.Dates = append(first.Dates, dates[number])
 	}
+	first.Reverted = d.mergeReverted()
 	if !doubted {
 		first.HeedsFrom = d.firstHeeded(first.Recoveries)
 	}
+}
+
+// mergeReverted returns what the kept versions are known to have reverted, for the stages that are older than those.
+func (d *decision) mergeReverted() (all []checkpoint.Reverted) {
+	for _, w := range d.witnessesAndLog() {
+		descent := d.descentFrom(w.Versions)
+		for _, r := range w.Reverted {
+			if w.believed && descent.Of(r.Version) != state.Dropped {
+				all = append(all, r)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b checkpoint.Reverted) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Path, b.Path))
+	})
+	return slices.Compact(all)
 }
 
 // noteDates adds a checkpoint's dates of the new head's ancestors. A later date is a correction.
