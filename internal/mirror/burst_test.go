@@ -82,8 +82,8 @@ func TestAMirrorSkipsThePushesThatItsLinkCannotCarry(t *testing.T) {
 				for holder.version() < version && time.Since(published) < time.Minute {
 					time.Sleep(20 * time.Millisecond)
 				}
-				// It finishes the transfer under way, and makes one more. Each takes a little over 1.5 s.
-				if took := time.Since(published); took > 4500*time.Millisecond {
+				// It finishes the transfer under way and any that is nearly over, and makes one more. Each takes 1.5 s.
+				if took := time.Since(published); took > 5*time.Second {
 					t.Errorf("version %d took %v", version, took)
 				}
 			})

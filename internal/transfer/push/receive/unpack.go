@@ -33,9 +33,6 @@ var (
 // The caller holds a lease and has begun a transfer on the board. Calls must not overlap.
 func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *atomic.Uint64) {
 	r.mu.Lock()
-	if r.givenUp > 0 && after >= r.givenUp && after == r.target && r.fetched.Load() < tellingSize {
-		r.givenUp = 0 // a burst of small versions may never leave it idle
-	}
 	r.target, r.fetched = through, fetched
 	r.mu.Unlock()
 	since := r.board.State().BehindSince
