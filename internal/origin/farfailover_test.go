@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -190,5 +192,58 @@ func TestGrantsThatQueueAtAFarOriginDoNotTimeOut(t *testing.T) {
 			})
 		}
 		granting.Wait()
+	})
+}
+
+// timeRestartOfTwo has a far follower miss some publishes, and restarts it and the leader without the third node. It returns how long
+// the next publish takes. The throttle is what one connection carries at 150 ms and 0.5% loss.
+func timeRestartOfTwo(c *cluster, missed ...files) time.Duration {
+	leader := c.Leader()
+	others := otherNodes(c, leader)
+	behind := others[0]
+	behind.AwaitVersion(c.Publish(files{"f": "first"}))
+	time.Sleep(time.Second) // for all to be proven
+	behind.Stop()
+	for _, some := range missed {
+		c.Publish(some)
+	}
+	others[1].Stop()
+	leader.Stop()
+	leader.Distance(75 * time.Millisecond)
+	behind.Distance(75 * time.Millisecond)
+	behind.Throttle(170_000)
+	leader.Start()
+	behind.Start()
+	began := time.Now()
+	c.Publish(files{"fix": "urgent"})
+	return time.Since(began)
+}
+
+func TestANewLeaderPushesWhatAFarFollowerThatItNeedsHasMissed(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		took := timeRestartOfTwo(c, files{"g": noise(1, 10_000_000)}, files{"h": noise(2, 10_000_000)})
+		if took > 5*time.Second {
+			t.Errorf("the publish waited %v", took)
+		}
+	})
+}
+
+// Only the largest objects are pushed, and the log's entries have one connection.
+func TestKnownAPublishWaitsUnderFiveSecondsForAFarFollowerThatMissedManyFiles(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		var missed []files
+		for i := range 36 {
+			some := files{}
+			for j := range 400 {
+				name := fmt.Sprint(i, "/", object.Sum([]byte{byte(i), byte(j), byte(j >> 8)}))
+				some[name] = name
+			}
+			missed = append(missed, some)
+		}
+		var fault error
+		if took := timeRestartOfTwo(c, missed...); took > 5*time.Second {
+			fault = fmt.Errorf("it waited %v", took)
+		}
+		testbug.Known(t, "new-far-failover-waits-over-5s", fault)
 	})
 }

@@ -200,7 +200,7 @@ func (r *replica) gatherLatest(ctx context.Context, trees []object.ID) {
 		pools := r.peers.NewCatchUpPools()
 		used = append(used, pools...)
 		return pools
-	}, trees, r.askForNewNodes(ctx, trees))
+	}, trees, r.askForNewNodes(ctx, trees), r.fetcher.AskForPush)
 	for _, pool := range used {
 		r.peers.CountFetched(pool)
 	}

@@ -93,6 +93,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	StoredRootCall.Handle(calls, n.serveStoredRoot)
 	LossProofsCall.Handle(calls, n.serveLossProofs)
 	replication.PrefetchCall.Handle(calls, n.prefetch)
+	replication.CatchUpCall.Handle(calls, n.publishes.replicator.PushForCatchUp)
 	replication.ResendCall.Handle(calls, n.publishes.replicator.Resend)
 	replication.NewNodesCall.Handle(calls, n.publishes.replicator.NewNodes)
 	replication.PushCall.Handle(calls, n.replica.inbox.Receive)

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -32,12 +33,13 @@ const (
 // It is only a shortcut. It passes over what can't be had and seals nothing, so a [Sync] of each
 // tree must follow, under the same lease.
 func Gather(ctx context.Context, s *store.Store, p *fetch.Pool, trees []object.ID) {
-	GatherWide(ctx, s, func() []*fetch.Pool { return []*fetch.Pool{p} }, trees, nil)
+	GatherWide(ctx, s, func() []*fetch.Pool { return []*fetch.Pool{p} }, trees, nil, func(context.Context, []manifest.Ref) {})
 }
 
 // GatherWide is Gather that calls pools for each level, and shares the level among them.
-// It first fetches any nodes that are known to be in the trees, which saves their levels.
-func GatherWide(ctx context.Context, s *store.Store, pools func() []*fetch.Pool, trees, known []object.ID) {
+// It first fetches any nodes that are known to be in the trees, which saves their levels. It shows each
+// level to bring, which may store some of its blobs in a quicker way.
+func GatherWide(ctx context.Context, s *store.Store, pools func() []*fetch.Pool, trees, known []object.ID, bring func(context.Context, []manifest.Ref)) {
 	g := gatherer{store: s, seen: map[object.ID]bool{{}: true}}
 	for _, id := range known {
 		if !s.Holds(id) { // not as a node, since only the path from a top tells whether its files are withdrawn
@@ -51,6 +53,8 @@ func GatherWide(ctx context.Context, s *store.Store, pools func() []*fetch.Pool,
 		g.consider(ctx, manifest.Ref{ID: tree, Node: true})
 	}
 	for len(g.next) > 0 {
+		bring(ctx, g.next)
+		g.next = slices.DeleteFunc(g.next, func(ref manifest.Ref) bool { return !ref.Node && s.Holds(ref.ID) })
 		if g.fetchLevel(ctx, pools()) != nil {
 			return
 		}
