@@ -178,3 +178,24 @@ func TestARelayThatLaggedWhileItsWholeRegionCrawledIsTriedOnceMore(t *testing.T)
 		}
 	}
 }
+
+func TestABurstMakesNoWeakRelayAHolderBesideStrongOnes(t *testing.T) {
+	w := newWorld(t, 60)
+	for _, m := range w.mirrors {
+		m.Version, m.cold, m.Link.Sent = 0, true, 6e6 // so no follower has anything to say
+		if m.fast {
+			m.Link.Sent = 40e6
+		}
+	}
+	burst := slices.IndexFunc(w.mirrors, func(m *simulated) bool { return !m.fast && m.region == 0 })
+	w.mirrors[burst].Link.Sent = 10e6
+	w.run(time.Minute)
+	if !w.register.planner.nodes[w.mirrors[burst].name].rating.Promising {
+		t.Fatal("it isn't promising")
+	}
+	for _, m := range w.holders() {
+		if !m.fast {
+			t.Errorf("%s is a holder", m.name)
+		}
+	}
+}

@@ -231,7 +231,11 @@ func (s *Scheduler) noteParked(elapsed time.Duration) {
 	}
 }
 
-func (r *Request) midObject() bool { return r.received > r.brought+r.answered*object.MaxHeaderSize }
+// midObject reports whether an object is on its way. Small ones come whole, so bytes beyond those that have been taken
+// are only unread, or of nodes whose sizes were guessed. A relay that is waiting itself would then look slow.
+func (r *Request) midObject() bool {
+	return r.bytes >= len(r.Wants)*partSize && r.received > r.brought+r.answered*object.MaxHeaderSize
+}
 
 // flowing reports whether the link is at least a third full.
 func (s *Scheduler) flowing() bool { return 3*s.transfer.recent.rate() >= s.fairRate() }

@@ -162,3 +162,17 @@ func TestARefusalKeepsAHolderFromItsShareOnlyForAMoment(t *testing.T) {
 	asked := to(c.originNode, c.pass(600*ms).Start)
 	c.expect(len(asked) > 0 && asked[0].InShare, "it asked the origin %d times", len(asked))
 }
+
+// The origin rates a relay by its bytes over the time that it was sending.
+func TestARelayThatWaitsBetweenSmallObjectsIsNotSending(t *testing.T) {
+	for name, size := range map[string]int{"nodes, which are larger than was guessed": 0, "small files that have yet to be read": tiny} {
+		c := newCell(t, 0)
+		c.awaitMore(32, size)
+		r := c.one()
+		c.park(r)
+		c.bring(r, 2*tiny)
+		c.Got(r, r.Wants[0])
+		c.pass(200 * ms)
+		c.expect(c.relays[0].Sending == 0 && c.relays[0].Waited > 0, "with %s, it was sending for %v of %v", name, c.relays[0].Sending, c.relays[0].Waited)
+	}
+}
