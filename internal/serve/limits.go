@@ -21,7 +21,7 @@ const (
 	// bodyStep is how much of a request's body must come in each [conns.ReadPatience].
 	bodyStep = 4 << 10
 	// maxAwaitsEach is how many objects one request waits for at a time.
-	maxAwaitsEach = 256
+	maxAwaitsEach = 1024
 )
 
 // maxPages is how many status pages may be built or sent at a time.
@@ -39,7 +39,7 @@ type limits struct {
 	misses     *semaphore.Weighted // nodes and files being read for the cache
 	pages      *conns.Pool         // status pages being built or sent
 	bodies     *conns.Pool         // bytes of large request bodies
-	awaits     *semaphore.Weighted // goroutines waiting for an object
+	awaits     *semaphore.Weighted // objects that requests wait for, at about 160 bytes each
 	gzippers   *semaphore.Weighted // each takes about a MiB, and can fill a core
 	scans      *conns.Pool         // searches through all retained versions, and counts of wide listings
 	// loads are objects being read, before they count against memory. Each class
@@ -63,7 +63,7 @@ func newLimits(s size) *limits {
 		misses:     semaphore.NewWeighted(32),
 		pages:      conns.NewPool(maxPages),
 		bodies:     conns.NewPool(scale * 16 << 20),
-		awaits:     semaphore.NewWeighted(scale * 4096),
+		awaits:     semaphore.NewWeighted(scale * 32 << 10),
 		gzippers:   semaphore.NewWeighted(int64(min(2*runtime.GOMAXPROCS(0), 8))),
 		scans:      conns.NewPool(2),
 		nodeSets:   newSharedBodies(int(scale) * 8 << 20),

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/url"
+	"slices"
 	"time"
 
-	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -32,6 +32,7 @@ type parking struct {
 	own, theirs fleet.Place
 	relay       Relay // or nil
 	board       *bulletin.Board
+	isPrivate   func(object.ID) bool
 	stopping    <-chan struct{}
 	began       time.Time
 }
@@ -50,7 +51,7 @@ func (o *objectHandler) parkingFor(query url.Values) (p parking, err error) {
 		return p, err
 	}
 	p.version, p.began = spread.Version, time.Now()
-	p.relay, p.board, p.stopping = o.relay, o.board, o.stopping.Done()
+	p.relay, p.board, p.isPrivate, p.stopping = o.relay, o.board, o.gate.isPrivate, o.stopping.Done()
 	if p.relay != nil {
 		p.own = p.relay.Place()
 	}
@@ -83,29 +84,34 @@ func (b *batch) relay(ids []object.ID, p parking) error {
 }
 
 func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
-	ctx, giveUp := context.WithCancel(b.ctx)
-	defer giveUp()
+	store, awaits := b.reader.store, b.reader.limits.awaits
+	// It waits for so many at a time. If the server waits for too many already, that is fewer, but at least one.
+	most := min(len(absent), maxAwaitsEach)
+	for most > 1 && !awaits.TryAcquire(int64(most-1)) {
+		most /= 2
+	}
+	defer awaits.Release(int64(most - 1))
+	arrived := make(chan object.ID, most)
+	awaited := 0 // of the first that are absent
+	defer func() { store.StopNotifying(absent[:awaited], arrived) }()
 
-	// Each wait ends by putting its id here, whether or not the object came.
-	ended := make(chan object.ID, min(len(absent), maxAwaitsEach))
-	for waiting := 0; len(absent) > 0 || waiting > 0; waiting-- {
-		hoping := ctx.Err() == nil
-		if !hoping && waiting == 0 {
-			return b.sendAll(absent)
+	for len(absent) > 0 {
+		for ; awaited < min(most, len(absent)); awaited++ {
+			if store.Notify(absent[awaited], arrived) != nil {
+				arrived <- absent[awaited] // sendAll meets the fault too
+			}
 		}
-		for ; hoping && len(absent) > 0 && waiting < cap(ended) && b.await(ctx, absent[0], waiting == 0, ended); waiting++ {
-			absent = absent[1:]
-		}
-		if len(ended) == 0 {
+		if len(arrived) == 0 {
 			if err := errors.Join(b.out.Flush(), b.reply.flush()); err != nil {
 				return err
 			}
 		}
-		id, came := p.nextArrival(ended)
+		id, came := p.nextArrival(b.ctx, arrived)
 		if !came {
-			giveUp()
-			id = <-ended
+			return b.sendAll(absent)
 		}
+		absent[slices.Index(absent, id)] = absent[0]
+		absent, awaited = absent[1:], awaited-1
 		if err := b.sendAll([]object.ID{id}); err != nil {
 			return err
 		}
@@ -114,15 +120,23 @@ func (b *batch) sendAsTheyCome(absent []object.ID, p parking) error {
 }
 
 // nextArrival receives an id, unless the parking ends first.
-func (p parking) nextArrival(ended <-chan object.ID) (_ object.ID, came bool) {
+func (p parking) nextArrival(ctx context.Context, arrived chan object.ID) (_ object.ID, came bool) {
+	for range len(arrived) { // timers cost more than a small object does
+		if id := <-arrived; p.mayAnswer(id, arrived) {
+			return id, true
+		}
+	}
 	idle := time.NewTimer(p.wait)
 	defer idle.Stop()
 	review := time.NewTimer(p.nextReview())
 	defer review.Stop()
 	for state := p.board.State(); p.version == 0 || state.Whole < p.version; state = p.board.State() {
 		select {
-		case id := <-ended:
-			return id, true
+		case id := <-arrived:
+			if p.mayAnswer(id, arrived) {
+				return id, true
+			}
+			continue
 		case <-state.Changed:
 			continue
 		case <-review.C:
@@ -132,10 +146,21 @@ func (p parking) nextArrival(ended <-chan object.ID) (_ object.ID, came bool) {
 			}
 		case <-idle.C:
 		case <-p.stopping:
+		case <-ctx.Done():
 		}
 		break
 	}
 	return object.ID{}, false
+}
+
+// mayAnswer reports whether an object that has arrived is public. If not, an answer would
+// confirm its hash, and it arrives again in a moment.
+func (p parking) mayAnswer(id object.ID, arrived chan<- object.ID) bool {
+	if !p.isPrivate(id) {
+		return true
+	}
+	time.AfterFunc(reviewParkingEvery, func() { arrived <- id })
+	return false
 }
 
 // skipped reports whether this server is fetching a later version. Only the objects which that has too will come.
@@ -150,24 +175,4 @@ func (p parking) movedDown() bool {
 	}
 	now := p.relay.Place()
 	return now.Level >= p.theirs.Level && (now.Level > p.own.Level || now.Weight < p.own.Weight)
-}
-
-// await starts waiting for one object, unless the server waits for too many
-// already. A request may always wait for one.
-func (b *batch) await(ctx context.Context, id object.ID, first bool, ended chan<- object.ID) bool {
-	awaits := b.reader.limits.awaits
-	if !first && !awaits.TryAcquire(1) {
-		return false
-	}
-	go func() {
-		_ = b.reader.store.Await(ctx, id)                     // sendAll finds out how it ended
-		for b.reader.gate.isPrivate(id) && ctx.Err() == nil { // an earlier answer would confirm its hash
-			delay.For(ctx, reviewParkingEvery)
-		}
-		if !first {
-			awaits.Release(1)
-		}
-		ended <- id
-	}()
-	return true
 }

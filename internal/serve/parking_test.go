@@ -1,8 +1,11 @@
 package serve
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -47,6 +50,35 @@ func TestARelayKeepsOnlyThoseBelowItWaiting(t *testing.T) {
 		if came := s.park(wire.Spread{Version: 1, Place: place}, o, func() { check(s.put(o)) }); came != waits {
 			t.Errorf("for a mirror at %q it waited: %v", place, came)
 		}
+	}
+}
+
+func TestARelayWaitsForManyObjectsWithNoGoroutineForEach(t *testing.T) {
+	s := newRelay(t, 1)
+	var objects []object.Object
+	var ids []object.ID
+	for i := range maxAwaitsEach + 200 { // more than it waits for at a time
+		objects = append(objects, object.New(fmt.Append(nil, "awaited ", i)))
+		ids = append(ids, objects[i].ID)
+	}
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotFirstResponseByte: func() {
+		stacks := make([]byte, 16<<20)
+		if waiting := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte("entryTable).Await(")); waiting > 100 {
+			t.Errorf("%d goroutines wait for the store", waiting)
+		}
+		for i := range objects {
+			check(s.put(objects[len(objects)-1-i]))
+		}
+	}})
+	came := map[object.ID]bool{}
+	check(s.client.Objects(ctx, ids, wire.MaxWait, func(r object.Record) error {
+		if r.Codec != object.Missing {
+			came[r.ID] = true
+		}
+		return nil
+	}))
+	if len(came) != len(ids) {
+		t.Errorf("%d of %d came", len(came), len(ids))
 	}
 }
 

@@ -70,6 +70,8 @@ type Store interface {
 	Contained(file object.ID) bool
 	HoldsAll(node manifest.Ref) bool
 	Await(ctx context.Context, id object.ID) error
+	Notify(id object.ID, arrived chan<- object.ID) error
+	StopNotifying(ids []object.ID, arrived chan<- object.ID)
 	Nodes() manifest.Loader
 	AcquireWhole(version uint64) (root trust.SignedRoot, release func(), err error)
 	VersionsBefore(number uint64, limit int) []trust.SignedRoot

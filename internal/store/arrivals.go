@@ -2,50 +2,64 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/harborline/slipway/internal/format/object"
 )
 
-// arrival is an object that someone awaits.
-type arrival struct {
-	done    chan struct{}
-	waiters int
-}
-
 // Await returns once the store has an object, or with the context's error.
 func (t *entryTable) Await(ctx context.Context, id object.ID) error {
-	found, err := t.index.Get(id)
-	if err != nil {
+	arrived := make(chan object.ID, 1)
+	if err := t.Notify(id, arrived); err != nil || len(arrived) > 0 {
 		return err
 	}
-	if readable(found.Entry) {
+	select {
+	case <-arrived:
 		return nil
+	case <-ctx.Done():
+		t.StopNotifying([]object.ID{id}, arrived)
+		return ctx.Err()
+	}
+}
+
+// Notify sends id once the store has that object, which may be at once. The channel must have room for
+// every id that it is owed. A relay waits for thousands of objects, and a goroutine for each would fill its memory.
+func (t *entryTable) Notify(id object.ID, arrived chan<- object.ID) error {
+	found, err := t.index.Get(id)
+	if err == nil && !readable(found.Entry) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		found, err = t.index.Refresh(found)
+	}
+	switch {
+	case err != nil:
+	case readable(found.Entry):
+		arrived <- id
+	default:
+		t.arrivals[id] = append(t.arrivals[id], arrived)
+	}
+	return err
+}
+
+// StopNotifying ends what Notify began for some objects, unless they have arrived.
+func (t *entryTable) StopNotifying(ids []object.ID, arrived chan<- object.ID) {
+	if len(ids) == 0 {
+		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	found, err = t.index.Refresh(found)
-	if err != nil {
-		return err
+	for _, id := range ids {
+		t.arrivals[id] = slices.DeleteFunc(t.arrivals[id], func(other chan<- object.ID) bool { return other == arrived })
+		if len(t.arrivals[id]) == 0 {
+			delete(t.arrivals, id)
+		}
 	}
-	if readable(found.Entry) {
-		return nil
+}
+
+// announce tells those who wait for an object. The caller holds mu.
+func (t *entryTable) announce(id object.ID) {
+	for _, arrived := range t.arrivals[id] {
+		arrived <- id
 	}
-	a := t.arrivals[id]
-	if a == nil {
-		a = &arrival{done: make(chan struct{})}
-		t.arrivals[id] = a
-	}
-	a.waiters++
-	t.mu.Unlock()
-	select {
-	case <-a.done:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	t.mu.Lock()
-	a.waiters--
-	if a.waiters == 0 && t.arrivals[id] == a {
-		delete(t.arrivals, id)
-	}
-	return err
+	delete(t.arrivals, id)
 }

@@ -17,7 +17,7 @@ func (s *Store) assemble(reserve *disk.Reserve) {
 	s.changeGate = &changeGate{index: s.index, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1)}
 	s.entryTable = &entryTable{
 		gate: s.changeGate, log: s.log, index: s.index, refs: s.refs, keepsPrivate: s.options.TakesUploads, refetches: s.options.Refetches,
-		damage: damage{changed: make(chan struct{}), supplied: s.urgent}, arrivals: map[object.ID]*arrival{},
+		damage: damage{changed: make(chan struct{}), supplied: s.urgent}, arrivals: map[object.ID][]chan<- object.ID{},
 		shelved:  map[object.ID]bool{},
 		keptBack: keptBack{ids: loadShortIDs(s.catalog, keptBackPrefix)},
 	}

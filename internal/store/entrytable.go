@@ -57,7 +57,7 @@ type entryTable struct {
 	keptBack     keptBack
 	recounting   atomic.Bool // the counts prove nothing, and no tree can be added; may be read without mu
 	refetch      *refetch    // nil unless one is under way
-	arrivals     map[object.ID]*arrival
+	arrivals     map[object.ID][]chan<- object.ID
 	withdrawn    atomic.Pointer[takedown.Set] // may be read without mu
 
 	defragmented atomic.Uint64 // the last version whose files have been
@@ -95,10 +95,7 @@ func (t *entryTable) pointAt(old index.Item, stored index.Entry) {
 	if t.unrecounted[old.ID] {
 		t.gate.wakeMaintenance()
 	}
-	if a := t.arrivals[old.ID]; a != nil {
-		close(a.done)
-		delete(t.arrivals, old.ID)
-	}
+	t.announce(old.ID)
 }
 
 // addRef raises an object's count. The caller holds mu.

@@ -60,6 +60,10 @@ func (content) Contained(object.ID) bool      { return true }
 func (content) MayBeWithdrawn(object.ID) bool { return false }
 func (content) HoldsAll(manifest.Ref) bool    { return true }
 
+// A cache fetches what it lacks, and keeps no request waiting for it.
+func (content) Notify(object.ID, chan<- object.ID) error    { return errors.ErrUnsupported }
+func (content) StopNotifying([]object.ID, chan<- object.ID) {}
+
 // Room is for plain copies, of which a cache makes none.
 func (content) Room() int64 { return 0 }
 
