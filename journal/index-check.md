@@ -27,12 +27,36 @@ The catalog is two copy-on-write B-trees: marks by path, and labels. A symlink o
 No path through a symlink is ever listed to find a list's archive, which ended the limit of two.
 
 A large list's names go in a file, with a Bloom filter of two bytes a name in memory. Hashes of 32 bits, all in memory, would have been simpler, but a landing of 200,000 names would match each list four times by chance.
-The marks' paths are saved too, so a restart walks no tree.
+The catalog is saved too, so [a restart](#a-restart) walks no tree.
 
 ## Not looking everything up
 
 Rule 2 ends the old shortcut of skipping the records that the last version had, since those may have been broken. A flag on each index in the catalog would have to be kept true through every version, on every node.
 A proof instead says that some records held in one tree. Whoever uses it reads the difference from that tree, and gives up if that is gone or large.
+
+A follower proves each large list that it reads, so the first edit after an election looks up only what is new. For a list of 20,000 names that is under 100 nodes, where a second reader of the tests found 80,000 allowed.
+A restart still loses the proofs, and the first edit of each list then looks all of it up.
+
+## A restart
+
+At first only the marks' paths were saved, and each small index was read again. With 80,000 repositories that is 160,000 marks at 95 µs: a profile had 29% in reading them, 20% in the garbage collector, 11% in looking for summaries that the shelf never had, and 10% in lookups.
+No one part was worth tuning.
+
+| Option | Outcome |
+|---|---|
+| Save the small summaries in one file | Would spare about half. Not built. |
+| Let a publish work out only the marks near it | A symlink anywhere may lead to its paths, which is why there is a catalog. Not built. |
+| **Save the marks with their labels** | Chosen. Labels became the start of a SHA-256, since a seeded hash differs in each process, and with a plain quick one a publisher could file any number of marks as unread. |
+
+| From the node's start to the first publish's answer, on three cores of a busy machine | Time | CPU |
+|---|---|---|
+| Before, two runs | 6.3 and 7.0 s | 15.1 and 17.3 s |
+| After, three runs | 0.80, 0.72 and 0.68 s | 1.1 to 1.2 s |
+
+The node's own start is 0.14 to 0.22 s of each. Most of the rest was sorting the labels and filling their tree, which have since been made to overlap. The file has 20 MB.
+It is named for the release, because a restart no longer mends a catalog that other code has made. So the first start after an upgrade reads every index, as before.
+
+**What changed in the test.** The judge with no cache compared the catalog with a survey by the same guard. A restored catalog may know an index whose summary that guard has lost, so the survey is now a new guard's. It also checks that each catalog comes back from the disk as it was.
 
 ## The budget
 
@@ -63,7 +87,7 @@ One origin node and its publishers shared four cores of a machine whose other co
 | Peak, with 1.7 million packages, five suites in `xz -9`, three updates at once and `GOMAXPROCS=16` | 1,403 MiB; the updates took 35 s | 755 MiB; 12 s | Under 1 GiB |
 | Updating one of 2,000 repositories, three times | 0.20 to 0.25 s | 0.04 to 0.05 s | |
 | One of 80,000 | 55 to 61 s | 0.03 to 0.06 s; up to 0.35 s just after the import, while the patch maker was still busy with it | Twice the row above |
-| The first update of those after a restart | Not measured | 12 to 13 s | |
+| The first update of those after a restart | Not measured | 12 to 13 s, [since cut](#a-restart) | 0.5 s |
 | A fix beside 150 Debian-sized lists, in CPU | 4.2 to 5.3 s | 0.01 to 0.02 s | 0.5 s |
 | The first after a restart | 18 s, and 30 s of CPU | 0.44 s, of which 0.17 s is CPU | 0.5 s |
 | Ten gzip lists to a fast mirror, the two updates | 5.0 and 4.5 s | 4.1 and 3.7 s | No slower |
@@ -83,8 +107,7 @@ A model that tested the rewrite then found three regressions and four older faul
 ## What is left
 
 - A list can still [land ahead of its whole pool](bugs/list-lands-ahead-of-its-whole-pool.md), and one key's index can [hold another's file](bugs/one-keys-index-holds-anothers-file.md).
-- conda's shards aren't read. Their list must only change when `repodata.json` names other packages.
+- A pacman database [in lrzip](bugs/pacman-database-in-a-rare-compression-is-unread.md) isn't read. [conda's shards](bugs/conda-shard-names-a-missing-package.md) now are.
 - Each request's catalog is bounded, but not their sum: several publishes at once, each of a million symlinks, could still pass 1 GiB. That was read, and not tried.
 - A node that is elected before it has read the newest lists reads them for the first publish, whatever that changes. So does the first start after the upgrade, for all lists.
-- Small indexes aren't summarized on disk, which is the 12 s above.
 - A version records 20,000 dates at most. A suite beyond those whose `Release` is taken down before it ever changes has no date.

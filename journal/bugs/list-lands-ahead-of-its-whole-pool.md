@@ -14,3 +14,6 @@ All are written as the manual allows, so pipelines that work today would stop. T
 **What was fixed.** A list that replaces one whose pool was here [no longer gets this excuse](list-with-a-wrong-prefix-replaces-a-working-one.md), so no working archive can be broken by it. `check-indexes` reports the rest.
 
 **Test.** `TestKnownAListDoesNotLandAheadOfItsWholePool`.
+
+**A second look,** by another model, found no new evidence to go by, and built nothing. To refuse only where the tree has no other such list would still stop the first publish of every sound archive whose pool is redirected.
+To ask the publisher whether its source has the folder, as after a forgotten `--paths-from` line, would catch some mistakes, but a tar or a second job says nothing.

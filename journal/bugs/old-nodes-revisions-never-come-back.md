@@ -15,3 +15,5 @@ State: partly fixed (not before an old node is heard)
 **Cost.** A call to each running old node every 15 s.
 
 **What remains.** The stage can land before any old node is heard. A revision comes back only from a node that knows it to be committed, and that the origin calls: a tar has none. So additions still wait for a silent node. `TestKnownAStageLandsOnlyWithWhatOldNodesAddedToIt` shows that.
+
+A second look, by another model, built nothing. The revision is made after the recovery, by nodes that the operator has given up, so no checkpoint or backup that the new origin has can tell of it. To wait for those nodes would hold every stage for as long as they are lost.

@@ -167,7 +167,7 @@ func TestWorkFollowsTheChange(t *testing.T) {
 	}
 	whole := m.gets
 	first := m.set(t, root, "dists/s/source/Packages", m.file(string(testindex.Text(1, 20_000, 9))))
-	m.wantCheap(t, guard, "the first edit, which has no proof", root, first, 10, 4*20_000)
+	m.wantCheap(t, guard, "the first edit", root, first, 10, 100)
 	root = first
 	for name, next := range map[string]object.ID{
 		"an edit":    m.set(t, root, "dists/s/source/Packages", m.file(string(testindex.Text(1, 20_000, 7, 9, 15_000)))),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/object"
 )
 
@@ -32,7 +33,7 @@ func (g *Guard) Warm(ctx context.Context, source Source, root object.ID) error {
 			if last := g.warming.last; last != nil && last.mark(path) != nil {
 				earlier = last.mark(path).indexes
 			}
-			_ = v.readAhead(ctx, i, earlier) // a request that needs it meets the same error
+			_ = v.readAndProve(ctx, task{v.mark(path), i}, earlier) // a request that needs it meets the same error
 		}
 	}
 	if v, err = g.view(ctx, source, root); err != nil {
@@ -40,6 +41,21 @@ func (g *Guard) Warm(ctx context.Context, source Source, root object.ID) error {
 	}
 	g.warming.last = v.catalog
 	return v.save(ctx)
+}
+
+// readAndProve is [view.readAhead] that also looks a list's names up, so that a node which is then elected has a proof for the next edit.
+func (v view) readAndProve(ctx context.Context, t task, earlier []*index) error {
+	if _, found := v.knownSummary(t.index.content()); found {
+		return nil
+	}
+	c := (&round{Step: &Step{before: v, after: v, excuses: new(excuses)}}).newCheck(v.finder(ctx), t)
+	c.isNew = true
+	return v.withList(ctx, t.index, earlier, func(known *summary, list *indexfile.List, _ *indexfile.Meter) error {
+		if known.HasOtherSums || list.Bytes() < v.provenBytes || t.index.format == indexfile.Release { // the first would hash its pool
+			return nil
+		}
+		return c.judgeList(known, list, lastVersion{})
+	})
 }
 
 // surveyAgain replaces what is known of the trees, once their damage has been repaired.
