@@ -105,3 +105,31 @@ The packages have 1.5 kB and a folder each, so this measures round trips.
 
 apt keeps ten requests open at a method, and sends another for each answer. The method looked up whatever had come, so ten arrived as one and then nine, and cost two round trips. It now waits up to 2 ms for each of the rest.
 That gains nothing on the lab's link, where apt's own downloads take two round trips for ten packages too.
+
+## After the new rules for visits
+
+One run of 0.9.0's first [rules](visits.md#what-it-costs) had given half of 0.8.0's rate. A model timed the builds in turn on a busy machine, with a lone redirector on two cores. Every index there begins a visit.
+
+| CPU for each request | A package, at 15,000 a second | An index, at 4,000 a second | That index's p50 |
+|---|---|---|---|
+| 0.8.0 | 75 to 83 µs | 177 to 187 µs | 0.2 ms |
+| With the new rules | 84 to 90 | 266 to 319 | 1.6 to 2.3 |
+| The same with no sync, which [a power cut needs](bugs/power-cut-at-a-lone-redirector-mixes-an-update.md) | 71 to 83 | 187 to 195 | 0.2 |
+| **At most 50 syncs a second, after a burst (kept)** | 79 to 87 | 223 to 239 | 12 |
+
+So the cost was the syncs, which ran back to back. **A wrong guess** was the visit's three passes through JSON: the row with no sync has them. Peers don't sync, and below 50 new visits a second nobody waits longer than before.
+Half the rate came once more, in a run during which the machine's load was high, and not in the next two.
+
+On a quiet machine, `BenchmarkRedirects` then ran in turns:
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Saturated, a second | 45,700; 43,300; 55,700 | 36,600; 47,800; 53,600 |
+| At 25,000 a second: p99 | 375; 191; 147 ms | 153; 218; 170 ms |
+| 12,000 indexes a second: p50 | 0.2 to 0.5 ms | 5 to 6 ms |
+| Peak memory | 904 to 908 MiB | 896 to 899 MiB |
+
+The memory is by design: the heap may grow to 900 MiB so that collections are rare, within the target of 1 GiB. A quiet redirector gets there too, only later.
+
+A design with no sync would have to give every unknown client the old version for two minutes after any unclean start, which breaks what `/-/latest` promises. It wasn't built.
+The first pace, with a burst of 20, also made a run of new curl clients wait. A visit that has only downloaded files is no longer synced.

@@ -79,12 +79,13 @@ So dnf 4 and serial pacman are staler than they were, and every client that asks
 
 The lab didn't show 0.8.0 mixing a lone client, so it shows no gain there: that needs a publish inside one command's few milliseconds of doubt, which the cases arrange. The stalest is the dnf that alternates between two commands.
 Every failure was pacman's timeout when both of its names led to the frozen redirector, and the 11 came in four freezes. That is 0.28%, against a target of 0.1%. All clients get one order of addresses in each second, so such failures come in bunches, but three runs can't show that this is chance.
+A later pair of runs with pacman alone, side by side on one seed, failed 0 of 1,192 installs on 0.8.0 and 1 of 1,151 on these rules. A frozen process runs neither, and 0.8.0's runs had [nine such failures](redirector-liveness.md#ten-thousand-installs), so they aren't new.
 The lab freezes a process for 22 s with no watchdog. The guide's lines for pacman, as in the last row, avoid them. None of these runs had the last changes, for [lost versions](bugs/dnf-that-polls-keeps-a-lost-version.md) and [apt's connections](bugs/one-apt-update-names-two-versions.md), and nor had the model's tables.
 
 ## What it costs
 
 On two cores of a very busy machine, in two runs each, a package's redirect took 39 and 45 µs of CPU at full load, where 0.8.0's took 38 and 41. An index took 221 and 253 µs at 4,000 a second, where it took 159 and 186.
-At a lone redirector a visit's first request for each entry point also waits for a sync, which on that disk raised the median from 0.3 ms to 3 and 41. One run of `BenchmarkRedirects`, before the ledger was spared two of its passes through JSON, gave half of 0.8.0's rate. That was not repeated, and needs a quiet machine.
+At a lone redirector a visit's first request for each entry point also waits for a sync, which on that disk raised the median from 0.3 ms to 3 and 41. One run of `BenchmarkRedirects`, before the ledger was spared two of its passes through JSON, gave half of 0.8.0's rate. [The syncs were the cause](redirector-speed.md#after-the-new-rules-for-visits).
 A visit takes about 600 bytes, by a count of its fields, where it took 250, and the table may take 200 MiB.
 
 ## Wrong guesses
@@ -97,6 +98,7 @@ A visit takes about 600 bytes, by a count of its fields, where it took 250, and 
 - **A round begins where the visit did.** [That code](experiments/visit-rules/fixed-first-round.go.txt) passed the model, whose clients always came back to every repository. Within an hour a tester had [a poller that stayed stale](bugs/poller-of-fewer-repositories-stays-stale.md) and [one that was mixed at every version](bugs/poller-that-is-out-of-step-is-mixed-at-every-version.md). Mending those raised that slow dnf 4's figure again.
 - **A forced move shows where commands begin.** It comes at the longest silence, which for a slow dnf is in mid-command. Taking it for the start of later rounds mixed 239, where leaving them alone mixed 184.
 - **An unbuffered nginx shows how long a client takes.** [The sockets took in the whole list](bugs/packaged-nginx-mixes-a-slow-update.md).
+- **Serial pacman can be as fresh as apt.** [One unbroken round](experiments/visit-rules/fresher-pacman.patch) took its stale polls from 5% to none, but mixed 5 of 6,000 commands of a parallel pacman that stalls, where none had been. Asking first that it had only ever been seen alone still mixed 11 of 40,000. Neither was kept.
 
 Two ideas were not built. A request for a package shows that a lone client's command has read its last index, but would cost a round of agreement for each install. And failing one request in each doubtful round would mix nothing, but would fail a sound poll at every version.
 

@@ -120,7 +120,10 @@ func (f *fileHandler) checkLostRelease(r *http.Request, root trust.SignedRoot, p
 	}
 	since, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // long ago, if there is none
 	held, recoveries := since.Unix(), f.board.State().Checkpoint
-	if held <= 0 || held >= recoveries.RecoveredAt(root.Version) {
+	if held <= 0 {
+		return f.askForReleaseTime(r, root, path)
+	}
+	if held >= recoveries.RecoveredAt(root.Version) {
 		return nil
 	}
 	for epoch := range trust.Epoch(root.Version) {
@@ -136,6 +139,28 @@ func (f *fileHandler) checkLostRelease(r *http.Request, root trust.SignedRoot, p
 		return errLostRelease
 	}
 	return nil
+}
+
+// ErrUseRelease is no failure: apt goes on with the suite's other two files.
+var ErrUseRelease error = refusal{http.StatusNotFound, "until this suite is signed again after a recovery, apt gets its Release and Release.gpg instead"}
+
+// askForReleaseTime sends an apt that has named no time on from InRelease to Release, if those are from before a recovery.
+// One that lacks the archive's key keeps its copy under that name, and tells its time only there.
+func (f *fileHandler) askForReleaseTime(r *http.Request, root trust.SignedRoot, path string) error {
+	suite, isInline := strings.CutSuffix(path, "InRelease")
+	recoveredAt := f.board.State().Checkpoint.RecoveredAt(root.Version)
+	if !isInline || recoveredAt == 0 || !strings.Contains(r.UserAgent(), "APT-HTTP/") {
+		return nil
+	}
+	var stamp int64
+	for _, name := range []string{"InRelease", "Release", "Release.gpg"} {
+		file, err := f.reader.find(r.Context(), root, suite+name)
+		// They say the same only if they were published together.
+		if stamp = cmp.Or(stamp, file.Stamp); err != nil || file.Kind != manifest.File || file.Stamp != stamp || stamp >= recoveredAt {
+			return nil
+		}
+	}
+	return ErrUseRelease
 }
 
 // entryIn returns what a path leads to in a version, which is absent if the

@@ -60,7 +60,7 @@ func TestKnownAptThatHoldsALostReleaseCanUpdate(t *testing.T) {
 	testbug.Known(t, "plain-apt-keeps-a-lost-release", fault)
 }
 
-// Such an apt sends no If-Modified-Since, just as one with no lists.
+// Such an apt sends no If-Modified-Since, just as one with no lists. This suite has no Release.gpg, to which it could be sent on.
 func TestKnownAptWithoutTheKeyIsToldOfALostRelease(t *testing.T) {
 	s, _ := recoveredSite(t)
 	var fault error

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The file of visits was never synced.
 
-**Fix.** By a model. A redirector with no peers syncs it before it answers, if the visit has begun, moved or read a new index. Requests that wait together share one sync.
+**Fix.** By a model. A redirector with no peers syncs it before it answers, if the visit has moved or read a new index. Requests that wait together share one sync, and [a crowd waits up to 20 ms for it](../redirector-speed.md#after-the-new-rules-for-visits).
 
 **Test.** `TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion` checks the order of the calls. Only the case cuts a disk's power.
 

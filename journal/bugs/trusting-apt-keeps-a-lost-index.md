@@ -1,6 +1,6 @@
 # After a recovery, apt without the archive's key keeps a lost index, and exits 0
 
-State: open
+State: fixed for a suite that has `Release.gpg`; open for one with `InRelease` alone
 
 **Found by** a model that compared the check with what apt sends.
 
@@ -8,9 +8,11 @@ State: open
 
 **Cause.** [The 409](plain-apt-keeps-a-lost-release.md) goes by `If-Modified-Since`. apt keeps an `InRelease` that it can't verify under the name `Release`, so it sends no time, and its request is that of a machine with no lists.
 
-**Fix.** None in the server, which can't tell the two apart. Refusing both would stop every new machine until the next `Release`, and going by address would refuse the new containers of any host that had updated. Only a later `Date` moves apt, and that needs the archive's key.
-So `recover` now says to sign each suite again whenever versions may have been lost.
+**Fix.** By a model. Such an apt does send its time when it asks for `Release`. So while a suite's three signed files are from one publish before a recovery, an apt that names no time gets 404 for `InRelease`.
+A new machine goes on with `Release` and `Release.gpg`. One that holds a lost `Release` gets the 409 for it, and under `trusted=yes` apt 2.6 then fetches the recovered lists without it.
 
-**Test.** `TestKnownAptWithoutTheKeyIsToldOfALostRelease`, expected to fail.
+**Test.** `TestAptWithoutTheKeyIsToldOfALostRelease`, and the case. `TestKnownAptWithoutTheKeyIsToldOfALostRelease` has the suite with no `Release.gpg`, which a new machine that has the key needs.
 
-**Cost.** None.
+**Cost.** After any recovery, new machines make two more requests for each suite until it is signed again.
+
+**A wrong guess** was that the server can't tell the two apart, since their first requests are the same. Refusing both would stop every new machine, and going by address would refuse the new containers of any host that had updated.

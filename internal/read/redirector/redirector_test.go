@@ -603,6 +603,35 @@ func TestARecoveryEndsVisitsAndRefusesAnAptThatHoldsALostRelease(t *testing.T) {
 	})
 }
 
+// apt without the archive's key names a time only for Release.
+func TestAptWithoutTheKeyIsToldOfALostRelease(t *testing.T) {
+	simulate(t, func(s *site) {
+		sign := func(text string) {
+			time.Sleep(time.Minute)
+			s.Publish(testrepo.Files{"a/InRelease": text, "a/Release": text, "a/Release.gpg": text}, s.a, s.b)
+		}
+		s.Publish(testrepo.Files{"b/Release": "abandoned", "b/Release.gpg": "abandoned"}, s.a, s.b)
+		time.Sleep(time.Minute)
+		s.Publish(testrepo.Files{"b/InRelease": "alone"}, s.a, s.b)
+		sign("kept")
+		kept := s.Head
+		sign("lost")
+		s.start()
+		lost := s.wantStatus(http.StatusOK, "/a/InRelease", as(1)...).Get("Last-Modified")
+		time.Sleep(10 * time.Second)
+		s.Recover(kept)
+		time.Sleep(2 * visit.Linger)
+		s.wantStatus(http.StatusNotFound, "/a/InRelease", as(1)...)
+		s.wantStatus(http.StatusConflict, "/a/Release", append(as(1), "If-Modified-Since", lost)...)
+		s.wantBody("kept", "/a/Release", as(2)...)
+		s.wantBody("alone", "/b/InRelease", as(2)...)
+		s.wantBody("kept", "/a/InRelease")
+		sign("again")
+		settle()
+		s.wantBody("again", "/a/InRelease", as(3)...)
+	})
+}
+
 func TestAnExpiredVersionEndsItsVisitsAndGivesNoPackage(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.Retention = 10 * time.Second

@@ -45,7 +45,7 @@ func (t *treeHandler) readInVisit(r *request) error {
 		err = r.CheckLostRelease(from.root, r.path)
 	}
 	if err != nil {
-		t.noteSent(r, false)
+		t.noteSent(r, errors.Is(err, serve.ErrUseRelease))
 		return err
 	}
 	if err = t.answer(r, from); err == nil {
