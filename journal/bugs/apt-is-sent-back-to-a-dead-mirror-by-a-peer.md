@@ -19,6 +19,7 @@ A later package took any probe from the last two round trips, and load makes tho
 | The mirror's probes and polls take 40 ms more | Of 16, 3 failed in this way and 4 hung | 0 of 64 |
 | Beside 12 busy loops, all five clients | | 0 of 160 |
 
-**Cost.** With peers, apt waits one or two of the mirror's round trips for each ten packages. A proxy passes requests on one by one, so behind one only a run's first 16 packages wait, and later ones keep the old rule.
+**Cost.** With peers, apt waits one or two of the mirror's round trips for each ten packages: 100 tiny ones from a mirror 80 ms away took 1.8 to 1.9 s, where they took 1.3 to 1.6.
+But the same install again from that address, which had waited for a probe for each package, now shares them too: 1.9 s, where it took 8.6. A proxy passes requests on one by one, so behind one only a run's first 16 packages wait, and later ones keep the old rule.
 
 **What was weighed.** Each redirector could send a client to another mirror than its peers do, with no wait. But a redirector needn't know its place among them, and a region may have one mirror. Asking the peers costs a round trip too.

@@ -213,13 +213,13 @@ func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) 
 		download.Avoid = earlier.holder.Mirror
 	}
 	switch run := d.retries.run(r.key); {
-	case download.Avoid != nil, tracked && run == 0: // a mirror may just have failed it, by way of a peer
+	case download.Avoid != nil && !r.isApt(), tracked && run == 0: // a mirror may just have failed it, by way of a peer
 		download.Recency = pool.AfterRequest
 	case r.isApt(): // it hangs if it is redirected to a mirror at which it has just failed
 		download.Recency = pool.WithinRoundTrip
 		// It takes its entries in a new order for each package, so any request may be the last try of one that a peer sent to a dead mirror.
 		// Pipelined requests share a probe.
-		if d.hasPeers && (r.hasOwnConnection() || run < carefulRun) {
+		if download.Avoid != nil || d.hasPeers && (r.hasOwnConnection() || run < carefulRun) {
 			download.After = r.Arrived()
 		}
 	}

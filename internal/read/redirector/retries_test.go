@@ -63,10 +63,14 @@ func TestPipelinedRequestsShareAProbe(t *testing.T) {
 		conn := must(s.network.Dial(t.Context(), "tcp", string(s.config.Listen)))
 		defer conn.Close()
 		answers, began := bufio.NewReader(conn), time.Now()
-		for batch := range 100 / depth {
+		for batch := range 200 / depth {
+			if batch == 100/depth { // another machine at the address installs the same
+				s.get("/a/InRelease", "User-Agent", apt)
+				began = time.Now()
+			}
 			var requests strings.Builder
 			for i := range depth {
-				fmt.Fprintf(&requests, "GET /pool/p%d_1.deb HTTP/1.1\r\nHost: door\r\nUser-Agent: %s\r\n\r\n", batch*depth+i, apt)
+				fmt.Fprintf(&requests, "GET /pool/p%d_1.deb HTTP/1.1\r\nHost: door\r\nUser-Agent: %s\r\n\r\n", (batch*depth+i)%100, apt)
 			}
 			must(conn.Write([]byte(requests.String())))
 			for range depth {
@@ -76,9 +80,9 @@ func TestPipelinedRequestsShareAProbe(t *testing.T) {
 				}
 				answer.Body.Close()
 			}
-		}
-		if took := time.Since(began); took > 100/depth*farRoundTrip {
-			t.Errorf("a hundred packages waited %v", took)
+			if took := time.Since(began); took > 100/depth*farRoundTrip {
+				t.Fatalf("by batch %d, a hundred packages had waited %v", batch, took)
+			}
 		}
 	})
 }
