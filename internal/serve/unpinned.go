@@ -155,8 +155,11 @@ func (f *fileHandler) askForReleaseTime(r *http.Request, root trust.SignedRoot, 
 	var stamp int64
 	for _, name := range []string{"InRelease", "Release", "Release.gpg"} {
 		file, err := f.reader.find(r.Context(), root, suite+name)
+		if err != nil {
+			return err
+		}
 		// They say the same only if they were published together.
-		if stamp = cmp.Or(stamp, file.Stamp); err != nil || file.Kind != manifest.File || file.Stamp != stamp || stamp >= recoveredAt {
+		if stamp = cmp.Or(stamp, file.Stamp); file.Kind != manifest.File || file.Stamp != stamp || stamp >= recoveredAt {
 			return nil
 		}
 	}
