@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/shred"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 	"github.com/harborline/slipway/internal/transfer/push/demand"
 )
@@ -30,5 +31,20 @@ func TestAMirrorThatHasJustStartedWaitsForNoBundle(t *testing.T) {
 		if _, took := w.unpack(mirror, 2, nil); took > 0 {
 			w.Errorf("it waited %v", took)
 		}
+	})
+}
+
+func TestAKeyIsAwaitedOnNewLanesOnceItsBundleHasBegun(t *testing.T) {
+	simulate(t, func(w *world) {
+		feeder, mirror := w.start(), w.start()
+		w.run(mirror, func(map[string]bool) []demand.Feeder {
+			return []demand.Feeder{{URL: feeder.client.String(), Slots: shred.AllSlots, Lanes: 2}}
+		})
+		ids, b, shreds := code(2, 0, w.online)
+		time.Sleep(tick)
+		feeder.hub.Open(testrepo.Must(w.online.SignBundle(b.Sealed())), shreds)
+		time.Sleep(tick)
+		time.AfterFunc(tick, func() { feeder.hub.Unseal(testrepo.Must(w.online.SignBundle(b))) })
+		w.wantPushed(mirror, 2, ids, headStart)
 	})
 }

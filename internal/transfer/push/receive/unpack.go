@@ -60,7 +60,8 @@ func (r *Receiver) next(ctx context.Context, after, through uint64) *arrival {
 	defer timeout.Stop()
 	for ctx.Err() == nil {
 		r.mu.Lock()
-		expected := !r.missed && through > r.passed && slices.ContainsFunc(r.links, (*link).standing)
+		begun := slices.ContainsFunc(r.arrivals, func(a *arrival) bool { return a.bundle.Version == through })
+		expected := !r.missed && through > r.passed && (begun || slices.ContainsFunc(r.links, (*link).standing))
 		var oldest *arrival
 		for _, a := range r.arrivals {
 			b := a.bundle.Note().Bundle
