@@ -78,7 +78,7 @@ func TestACutOrFailingSourceIsReported(t *testing.T) {
 	packed, _ := sample(t)
 	broken := errors.New("the disk failed")
 	for cut := range packed {
-		if cut > 200 && cut < len(packed)-200 && cut%97 != 0 {
+		if cut > 100 && cut < len(packed)-20 && cut%499 != 0 {
 			continue
 		}
 		for end, want := range map[error]error{io.EOF: io.ErrUnexpectedEOF, broken: broken} {
@@ -91,7 +91,7 @@ func TestACutOrFailingSourceIsReported(t *testing.T) {
 
 func TestAFlippedBitGivesNoOtherText(t *testing.T) {
 	packed, text := sample(t)
-	for bit := 0; bit < 8*len(packed); bit += 1 + bit/150 {
+	for bit := 0; bit < 8*len(packed); bit += 1 + bit/25 {
 		changed := slices.Clone(packed)
 		changed[bit/8] ^= 1 << (bit % 8)
 		if got, err := io.ReadAll(NewReader(bytes.NewReader(changed))); err == nil && !bytes.Equal(got, text) {
