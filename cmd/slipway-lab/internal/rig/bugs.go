@@ -10,7 +10,8 @@ import (
 // bugs are mistakes that the fault runner must catch.
 var bugs = map[string][]edit{
 	// A leader answers a publish at once, and replicates it 200 ms later.
-	"acknowledge-early": {{"origin/grouplog.go", "return l.gateway.append(command)\n}", `
+	"acknowledge-early": {{"origin/grouplog.go", "return l.gateway.append(l.replica.pace(command))\n}", `
+			command = l.replica.pace(command)
 			replicating <- struct{}{}
 			snapshot, _ := l.replica.Snapshot()
 			guess, _ := state.Restore(l.replica.first, snapshot)
