@@ -24,7 +24,7 @@ func (m *Mirror) takeShreds(ctx context.Context) {
 		for _, node := range m.sources.origins() {
 			position.Members = append(position.Members, node.String())
 		}
-		position.Absent = absent
+		position.Absent, position.ToOrigin = absent, m.fleet.roundTrips.least()
 		return position.Feeders()
 	})
 }

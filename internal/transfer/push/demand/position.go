@@ -21,6 +21,8 @@ const (
 	originRate = 40e6
 	// guessedDistance stands in for a round trip that has not been measured.
 	guessedDistance = 30 * time.Millisecond
+	// regionWidth is how much further from the origin another relay of the region may be.
+	regionWidth = 50 * time.Millisecond
 	// A mirror with under enoughFeeders has lanes at its standby relays too.
 	enoughFeeders = 3
 	// These bound the lanes to one feeder.
@@ -65,6 +67,8 @@ type Position struct {
 	Members []string
 	// Distances has the round trips to servers, where they are known.
 	Distances map[string]time.Duration
+	// ToOrigin is the least round trip to the origin of many hours, or zero.
+	ToOrigin time.Duration
 	// Absent has the servers that can't be reached, push nothing or have lied.
 	Absent map[string]bool
 	// Rate is the best at which the mirror has lately received, or zero if that is unknown.
@@ -99,7 +103,8 @@ func (p Position) Feeders() (feeders []Feeder) {
 			feeders = append(feeders, p.originFeeders(slots)...)
 			continue
 		}
-		feeder := p.feeder(relay.URL, slots, relayRate*fraction(slots), maxRelayLanes)
+		rate := relayRate * fraction(slots)
+		feeder := p.feeder(relay.URL, slots, rate, p.mostLanesNearby(rate))
 		feeder.Holder = parties[i].seed
 		feeders = append(feeders, feeder)
 	}
@@ -138,8 +143,21 @@ func (p Position) originFeeder(url string, slots shred.Slots, groupRate float64)
 // feeder returns one with enough lanes for a rate.
 func (p Position) feeder(url string, slots shred.Slots, rate float64, mostLanes int) Feeder {
 	distance := cmp.Or(p.Distances[url], guessedDistance)
-	lanes := min(max(int(rate*distance.Seconds()/shred.MaxSize)+1, minLanes), mostLanes)
+	lanes := min(lanesFor(rate, distance), mostLanes)
 	return Feeder{URL: url, Slots: slots, Lanes: lanes, Distance: distance, Absent: p.Absent[url]}
+}
+
+func lanesFor(rate float64, distance time.Duration) int {
+	return max(int(rate*distance.Seconds()/shred.MaxSize)+1, minLanes)
+}
+
+// mostLanesNearby bounds the lanes to a relay of the mirror's region, which is no further than by way of the origin.
+// One that was first asked while short of CPU seems much further, and dozens of lanes would take what it has left.
+func (p Position) mostLanesNearby(rate float64) int {
+	if p.ToOrigin == 0 {
+		return maxRelayLanes
+	}
+	return min(lanesFor(rate, 2*p.ToOrigin+regionWidth), maxRelayLanes)
 }
 
 // Fed reports whether a mirror with those feeders can expect bundles. A holder needs the origin for that,
