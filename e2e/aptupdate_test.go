@@ -56,6 +56,7 @@ func TestAptsUpdateEndsWhileItRetriesADeadSource(t *testing.T) {
 }
 
 func TestAnInstallUsesNoServerThatSetupNoLongerAllows(t *testing.T) {
+	t.Parallel()
 	for name, again := range map[string]string{"apt": " --suite stable --component main", "pacman": ""} {
 		t.Run(name, func(t *testing.T) {
 			m := managers[name]

@@ -29,6 +29,7 @@ sed -n 's|^Filename: .*/\(.*\)_all.deb|\1|p' got/debian/dists/stable/main/binary
 }
 
 func TestTheIndexerGetsPastEachFailure(t *testing.T) {
+	t.Parallel()
 	for _, program := range []string{"slipway", "reprepro"} {
 		t.Run(program, func(t *testing.T) {
 			s := newFarm(t)

@@ -41,6 +41,7 @@ cd tree/core/os
 )
 
 func TestCheckIndexesReadsWhatTheRealToolsWrite(t *testing.T) {
+	t.Parallel()
 	for name, r := range map[string]struct {
 		programs           []string
 		build, file, index string

@@ -69,6 +69,7 @@ func TestNobodyWhoHasSeenAVersionFoundsTheOriginAgain(t *testing.T) {
 }
 
 func TestAnOriginIsNotFoundedAgainWhileAMirrorInRepoTomlHasAVersion(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]string{"first key": "true", "rotated": "slipway rotate --root-key keys/root.key"} {
 		t.Run(name, func(t *testing.T) {
 			s, addrs := newUnfounded(t, 1)
@@ -148,6 +149,7 @@ func TestAContainerWithTheHostsSharedMemoryRestartsBesideADeadNode(t *testing.T)
 }
 
 func TestAMirrorCanOnlySpeakAgainstARebootedOneNodeOrigin(t *testing.T) {
+	t.Parallel()
 	for name, lost := range map[string]string{
 		"nothing":      "",
 		"a version":    "echo 2 >tree/f; slipway publish tree",

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAptLeavesTheReleaseOfAVersionThatARecoveryGaveUp(t *testing.T) {
+	t.Parallel()
 	t.Run("at once", func(t *testing.T) { aptLeavesALostRelease(t, "true") })
 	t.Run("after a download", func(t *testing.T) { aptLeavesALostRelease(t, "! apt-get download demo") })
 	t.Run("with its indexes, in an update that fails", func(t *testing.T) {

@@ -37,6 +37,7 @@ func TestARecoveredIDDoesNotUndoALaterRevert(t *testing.T) {
 }
 
 func TestARecoveryAsksAboutALiftThatAThiefMayHaveSigned(t *testing.T) {
+	t.Parallel()
 	for flags, served := range map[string]string{
 		"--keep-takedown others":                               "451",
 		"--drop-takedown $(sha256sum <tree/again | cut -c-64)": "sound",

@@ -24,6 +24,7 @@ func TestGivingUpAServerDoesNotGiveUpAnAcknowledgedVersion(t *testing.T) {
 }
 
 func TestARecoveryWithoutTheRootKeysListsReusesNoNumber(t *testing.T) {
+	t.Parallel()
 	for witness, c := range map[string]struct{ forget, flags string }{
 		"repo.toml":    {"true", "--state unused"},
 		"state folder": {"cp old.toml $SLIPWAY_REPO", "--without acknowledged-versions"},
@@ -74,6 +75,7 @@ func TestARecoveryThatRepoTomlNamesCannotBeAbandoned(t *testing.T) {
 }
 
 func TestATakedownThatOnlyTheStateFolderHasOutlastsARecovery(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ flags, served string }{
 		"trusted": {"", "451"},
 		"dropped": {"--up-to 1 --drop-takedown others", "sound"},
@@ -152,6 +154,7 @@ func TestASlowMirrorClockDatesNoRecoveryBeforeTheStateFoldersVersion(t *testing.
 }
 
 func TestAClockAheadOfTheServersMovesNoStampInARecovery(t *testing.T) {
+	t.Parallel()
 	const year = 365 * 24 * time.Hour
 	for name, skew := range map[string]time.Duration{"they are behind": -year, "they are ahead": year} {
 		t.Run(name, func(t *testing.T) {
@@ -219,6 +222,7 @@ func TestAnIDOfAForkThatTheMirrorSkippedCanLandAgain(t *testing.T) {
 }
 
 func TestBothContentsOfAForkAreWithdrawnAndTheDroppedChangesSaved(t *testing.T) {
+	t.Parallel()
 	for flags, c := range map[string]struct{ index, dropped string }{
 		"--adopt 4": {"4", "x=precious y=other"},
 		"--up-to 3": {"1", "index=4"},

@@ -88,6 +88,7 @@ func TestARecoveryKeepsTheIDsOfManySkippedVersions(t *testing.T) {
 }
 
 func TestARecoveryBelievesNoIDThatAThiefMayHaveSigned(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ command, flags string }{
 		"with --stolen":    {"true", "--stolen --up-to 2"},
 		"after a rotation": {"slipway rotate", ""},

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAMirrorThatARecoveryNeverKnewOfSavesWhatWasMissed(t *testing.T) {
+	t.Parallel()
 	for _, serves := range []bool{true, false} {
 		t.Run(fmt.Sprint("serves=", serves), func(t *testing.T) {
 			d := recoveredWithoutItsMirror(t, "")
@@ -38,6 +39,7 @@ func recoveredWithoutItsMirror(t *testing.T, flags string) *disaster {
 }
 
 func TestAMirrorSavesWhatTwoRecoveriesMissed(t *testing.T) {
+	t.Parallel()
 	for flags, want := range map[string]string{"": "index", "--up-to 1000000001": "index", "--up-to 1": ""} {
 		t.Run(flags, func(t *testing.T) {
 			d := recoveredWithoutItsMirror(t, "")
@@ -64,6 +66,7 @@ func recoveredWithout(t *testing.T, retention time.Duration, command string) *di
 }
 
 func TestAMirrorKeepsAMissedVersionUntilItHasRoomToSaveIt(t *testing.T) {
+	t.Parallel()
 	const tight = " --disk-limit 100MB"
 	for _, serves := range []bool{true, false} {
 		t.Run(fmt.Sprint("serves=", serves), func(t *testing.T) {
@@ -85,6 +88,7 @@ func TestAMirrorKeepsAMissedVersionUntilItHasRoomToSaveIt(t *testing.T) {
 }
 
 func TestATakedownReachesWhatAMirrorSaved(t *testing.T) {
+	t.Parallel()
 	for _, serves := range []bool{true, false} {
 		t.Run(fmt.Sprint("serves=", serves), func(t *testing.T) {
 			d := recoveredWithout(t, time.Hour, "echo malware >tree/bad; echo 2 >tree/index; ln -s index tree/link")

@@ -17,6 +17,7 @@ func (d *disaster) startOnBackup() {
 }
 
 func TestRotateRefusesAnOriginThatLacksWhatTheStateFolderHasSeen(t *testing.T) {
+	t.Parallel()
 	for says, rotation := range map[string]string{"has seen version 2": "true", "has key list 2": "slipway rotate"} {
 		t.Run(says, func(t *testing.T) {
 			d := newDisaster(t)
@@ -35,6 +36,7 @@ func TestRotateRefusesAnOriginThatLacksWhatTheStateFolderHasSeen(t *testing.T) {
 }
 
 func TestARecoverySavesAMirrorsVersionThatARotationCutOff(t *testing.T) {
+	t.Parallel()
 	for name, follows := range map[string]bool{"unaware": false, "aware of the rotation": true} {
 		t.Run(name, func(t *testing.T) {
 			d := newDisaster(t)

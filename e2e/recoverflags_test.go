@@ -6,6 +6,7 @@ import (
 )
 
 func TestAKeptTakedownIsInForceThoughAThiefLiftedIt(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ name, adminsCopy, flags, says, served string }{
 		{"doubtful", "rm", "--keep-takedown $(sha256sum <tree/again | cut -c-64)", `and stands: "illegal"`, "451"},
 		{"trusted", "ls", "", `and was lifted: "illegal"`, "sound"},

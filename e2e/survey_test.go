@@ -135,6 +135,7 @@ func TestASecondRecoveryDropsNoVersionInSilence(t *testing.T) {
 }
 
 func TestATakedownOutlastsARecoveryUnlessItIsDropped(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ flags, served string }{
 		"trusted": {"", "451"},
 		"kept":    {"--stolen --up-to 1 --keep-takedown others", "451"},

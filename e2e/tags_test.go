@@ -119,6 +119,7 @@ func TestAMirrorWithNoRoomForATagFollowsTheHead(t *testing.T) {
 }
 
 func TestRecoveryKeepsTagsOrNamesThem(t *testing.T) {
+	t.Parallel()
 	for _, source := range []string{"a backup", "a mirror that keeps tags", "another mirror"} {
 		t.Run(source, func(t *testing.T) {
 			s := newTaggedSite(t, 1)
