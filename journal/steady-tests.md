@@ -161,3 +161,46 @@ Under the race detector a process has one thread while any test simulates time, 
 `TestAMirrorThatFallsSilentAfterAnsweringRestartedNodesCostsNothing` failed once in CI: publishing resumed after 2.97 s, against 2.5. Its log shows three rounds of votes, and a leader after 2.5 s. The limit included the election, whose length is random:
 in 240 runs it took 0.7 to 1.9 s, and about a sixth needed a second round. The test is about the wait for a mirror afterwards, so it now allows 0.5 s from when there is a healthy leader, where the old form allowed up to 1.8, and the promised 5 s in all.
 A second model accepted that, and named what is lost: the election, proofs and catch-up are no longer held to 2.5 s, and the publish no longer begins while there is no leader. In 224 runs the wait was 0.15 s, and with the early survey's answers ignored it was 2.2 s in all six.
+
+## The hunt before 0.9.0
+
+CI refused a commit that had passed it elsewhere, because of [one test of apt](bugs/apt-is-sent-back-to-a-dead-mirror-by-a-peer.md). A model then looked for every other test that can fail by chance.
+
+**Our guess was wrong.** We expected the real clock, starved, to be the main danger. `e2e` passed under the detector on three busy cores. With each server frozen at random,
+for up to 1.5 s and about a sixth of the time, only two of its 404 tests failed. The frequent flakes were all on the simulated clock or in the heap, and one was the product's fault.
+
+The rest was run with the detector's scheduler and no detector, as above, on one thread or three. Each test got about the same processor time, so a quick one ran 200 times and the slowest once.
+
+| Test | Failed | Cause | Now |
+|---|---|---|---|
+| `TestABadRelayIsRoutedAround/trickles` | 6 of 102, and 13 of 96 on later code | [The product's](bugs/new-lanes-bring-a-version-twice.md) | 0 of 173 |
+| `TestAMirrorSkipsThePushesThatItsLinkCannotCarry` | 2 of 8 | The product's: a note was behind the last bundle's shreds. Its author mended that. | |
+| `TestAMirrorThatCannotFetchALostPack…` | 11 of 150 | It slept for 1 s, and the collector's next round came at that same moment | It also waits until that moment's work is done. 0 of 150. |
+| `TestAStarvedHolderGivesUpWhenItsFellowsAllButStop` | 3 of 200 | It slowed the fellows by giving them new uplinks, so writes that were queued kept the old rate. They stopped about 10 s late, when the push was nearly over. | The rate changes at once. 300 runs gave up within 7 s, so the limit is 12 s and not 20. Without the product's rule it takes 41. |
+| `TestTheCacheYieldsToTheRestOfTheHeap…` | 12 of 40 repeats | Its baseline, after one collection, counted an earlier test's cache of 56 MiB | The least of ten collections. 0 of 60. |
+| `TestDnfPassesOverAForgedIndex` | When frozen | A list leaves out a server that answers 0.5 s after another, so only the forger was left | The second server is the origin, which the forger itself must ask |
+| `TestACacheFetchesAnUnchangedPackageOnce` | When frozen | The same: one version of 20 went to the origin | The cache is the only server named |
+| `TestARevocationThatNeverLanded…` | Not seen | It was parallel on the real clock, beside simulations | It runs apart |
+
+That scheduler finds no data race. CI found one in `receive`, where a late note marked a feeder while the push's report read its account.
+
+Other tests in `e2e` still need a mirror to answer within half a second of the origin. None failed, but a stall at the wrong moment could fail one.
+
+### Less starvation in CI
+In the first minutes, 100 to 250 threads wait for 32 cores. `e2e` used to run among them.
+
+| Option | Verdict |
+|---|---|
+| `nice` for the simulated packages | Not built. They have some tests on real timers too, which would then get half of what they did, by arithmetic. It does nothing for the disk. |
+| Fewer packages at once | Not built. Most are one thread under the detector, and the long ones would start late. |
+| **The packages on the real clock run after the others,** beside only the origin's last tests | The load was 35 to 75 for them, and up to 357 before them |
+
+The first run in that order took 17.6 minutes and 262 of processor time, on a machine that had other work. It showed three needless waits:
+
+| Wait | Change |
+|---|---|
+| `e2e` left most cores idle for about two minutes. 22 tests had parallel subtests but weren't parallel themselves, so they ran in turn before any other. | They are parallel |
+| The mirror's package took 480 s, of which one process with six histories took 281. The redirector's took 402 s on one thread. | Each history has a process, and the redirector's tests have four |
+| The 32-bit tests began after seven minutes, behind the linter and the builds | They run beside those |
+
+The model of stages, which we had taken for the longest part, already has a process for each seed. Dividing a seed would change its workload.
