@@ -199,3 +199,17 @@ func TestABurstMakesNoWeakRelayAHolderBesideStrongOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionHasFewHoldersUntilItsFirstCopyIsOver(t *testing.T) {
+	w := newWorld(t, 200)
+	for _, m := range w.mirrors {
+		m.Version = 0
+	}
+	w.run(time.Minute)
+	during := len(w.holders())
+	w.publish()
+	w.run(time.Minute)
+	if after := len(w.holders()); during != originCopies*firstHolders || after < originCopies*groupHolders {
+		t.Errorf("three regions had %d holders during their first copy, and %d afterwards", during, after)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	// An origin node that refuses a few objects of a share would give the others, and the whole region waits
 	// for those. It is left alone only for stepRationPause, in which the other nodes are asked.
 	stepRationPause = 200 * time.Millisecond
+	// stepShareRequest is the least request to a distant origin. Those of one part took much of a holder's CPU.
+	stepShareRequest = 4 * partSize
 	// While mostResting holders are passed over, no other is that answers.
 	mostResting = 2
 )

@@ -176,3 +176,12 @@ func TestARelayThatWaitsBetweenSmallObjectsIsNotSending(t *testing.T) {
 		c.expect(c.relays[0].Sending == 0 && c.relays[0].Waited > 0, "with %s, it was sending for %v of %v", name, c.relays[0].Sending, c.relays[0].Waited)
 	}
 }
+
+func TestADistantHolderAsksForManySmallObjectsAtATime(t *testing.T) {
+	b := onLink(t, fastLink)
+	b.origin(far)
+	b.SetRoutes(Routes{Direct: true, Share: 0.25})
+	b.Add(Batch{Items: b.items(1024, tiny), Version: 1, More: true}, b.now)
+	first := b.next()[0]
+	b.expect(len(first.Wants) >= 50, "it asked for %d", len(first.Wants))
+}
