@@ -24,7 +24,7 @@ const (
 
 // Claim is what a mirror says of its need for some objects.
 type Claim struct {
-	// Mirror tells it from others. It is 0 if the mirror gives none.
+	// Mirror tells it from others. It is 0 if the mirror gives none, as when it knows of no peer.
 	Mirror uint64
 	// Share says that they are in its share. Otherwise its peers are slow to give them.
 	Share bool
@@ -56,9 +56,12 @@ type Ration struct {
 	began     time.Time
 	starved   [fewStarved + 1]starvedMirror // the latest, in no order
 	uncounted starvedMirror                 // stands for all whose claims show no starvation
-	// Each copy of an object is a debt of time. These give when it is paid, since began.
-	newer, older map[object.Hint]time.Duration
+	// The copies for mirrors that know of no peer are apart. Those pass nothing on, so they must not use up the holders'.
+	copies, alone ledger
 }
+
+// In a ledger each copy of an object is a debt of time. It has when that is paid, since [Ration] began.
+type ledger struct{ newer, older map[object.Hint]time.Duration }
 
 type starvedMirror struct {
 	mirror      uint64
@@ -77,7 +80,11 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 	perCopy := time.Duration(nodes) * rationEvery
 	var sent float64
 	for _, id := range ids {
-		sent += float64(r.debt(id.Hint(), clock)) / float64(perCopy)
+		debt := r.copies.debt(id.Hint(), clock)
+		if !claim.Share {
+			debt += r.alone.debt(id.Hint(), clock)
+		}
+		sent += float64(debt) / float64(perCopy)
 	}
 	within := func(copies int) bool { return sent <= float64((copies-1)*len(ids)) }
 	holdersRation := max((rationCopies+nodes-1)/nodes, originCopies) // every group of holders may ask this node
@@ -98,24 +105,28 @@ func (r *Ration) Admit(claim Claim, ids []object.ID, part float64, nodes int, no
 		}
 	}
 
+	account := &r.copies
+	if claim.Alone && claim.Mirror == 0 {
+		account = &r.alone
+	}
 	for _, id := range ids {
 		// The cap keeps mirrors that aren't rationed from using up the others' future.
-		debt := r.debt(id.Hint(), clock) + time.Duration(part*float64(perCopy))
-		r.setPaid(id.Hint(), clock+min(debt, time.Duration(holdersRation)*perCopy))
+		debt := account.debt(id.Hint(), clock) + time.Duration(part*float64(perCopy))
+		account.setPaid(id.Hint(), clock+min(debt, time.Duration(holdersRation)*perCopy))
 	}
 	return true
 }
 
-func (r *Ration) debt(hint object.Hint, clock time.Duration) time.Duration {
-	return max(r.newer[hint], r.older[hint], clock) - clock
+func (l *ledger) debt(hint object.Hint, clock time.Duration) time.Duration {
+	return max(l.newer[hint], l.older[hint], clock) - clock
 }
 
-func (r *Ration) setPaid(hint object.Hint, clock time.Duration) {
-	if r.newer == nil || len(r.newer) >= rememberedObjects {
-		r.older = r.newer
-		r.newer = map[object.Hint]time.Duration{}
+func (l *ledger) setPaid(hint object.Hint, clock time.Duration) {
+	if l.newer == nil || len(l.newer) >= rememberedObjects {
+		l.older = l.newer
+		l.newer = map[object.Hint]time.Duration{}
 	}
-	r.newer[hint] = clock
+	l.newer[hint] = clock
 }
 
 // noteStarved returns how long a mirror has been asking with no more that are starved turning up.

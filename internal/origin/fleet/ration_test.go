@@ -117,7 +117,7 @@ func TestARationsMemoryIsBounded(t *testing.T) {
 		binary.BigEndian.PutUint32(ids[i][:], uint32(i))
 	}
 	r.Admit(Claim{}, ids, 1, 1, time.Unix(1e9, 0))
-	if kept := len(r.newer) + len(r.older); kept > 2*rememberedObjects {
+	if kept := len(r.copies.newer) + len(r.copies.older); kept > 2*rememberedObjects {
 		t.Errorf("it remembers %d objects", kept)
 	}
 }
@@ -175,6 +175,20 @@ func TestMirrorsWithNoNumberAreRationedButNotStarvedForGood(t *testing.T) {
 		}
 		if given != c.want {
 			t.Errorf("%+v: %d copies", c, given)
+		}
+	}
+}
+
+func TestMirrorsWithNoPeersLeaveTheHoldersTheirCopies(t *testing.T) {
+	var r Ration
+	now, ids := time.Unix(1e9, 0), []object.ID{nthObject(0)}
+	for n := range uint64(40) {
+		r.Admit(Claim{Alone: true}, ids, 1, 3, now)
+		r.Admit(Claim{Mirror: n + 1}, ids, 1, 3, now) // so the fleet is starved
+	}
+	for holder := range uint64(2) {
+		if !r.Admit(Claim{Mirror: 100 + holder, Share: true}, ids, 1, 3, now) {
+			t.Errorf("holder %d was refused its share", holder)
 		}
 	}
 }

@@ -33,22 +33,24 @@ type Claim struct {
 type claimKey struct{}
 
 // Refusable returns a context in which a mirror's requests for objects say that it has peers,
-// so that the origin may refuse them. The claim's Mirror isn't 0.
+// so that the origin may refuse them unless it is Alone. The claim's Mirror isn't 0.
 func Refusable(ctx context.Context, claim Claim) context.Context {
 	return context.WithValue(ctx, claimKey{}, claim)
 }
 
 // claimQuery gives a mirror's claim.
 func (c *Client) claimQuery(ctx context.Context) url.Values {
-	claim, refusable := ctx.Value(claimKey{}).(Claim)
+	claim, hasPeers := ctx.Value(claimKey{}).(Claim)
 	switch {
 	case !c.mirror:
 		return url.Values{}
-	case !refusable:
+	case !hasPeers:
 		return url.Values{QueryRelay: {relayAlone}}
 	}
 	need := relayStarved
 	switch {
+	case claim.Alone:
+		need = relayAlone
 	case claim.Share:
 		need = relayShare
 	case claim.Leaf && claim.Unfed:

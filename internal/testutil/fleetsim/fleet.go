@@ -37,6 +37,7 @@ type Spec struct {
 	Link    units.Rate
 	Further time.Duration // than the rest of its region
 	Relay   bool
+	Keyless bool          // it never checks in, and knows only the origin
 	Start   time.Duration // when it is switched on
 }
 
@@ -163,7 +164,11 @@ func New(o Options) *Fleet {
 		m := f.newMirror(fmt.Sprint("mirror-", i), spec)
 		f.mirrors = append(f.mirrors, m)
 		f.byURL[m.url] = &m.host
-		f.after(spec.Start+f.upTo(time.Second), m.checkIn)
+		start := m.checkIn
+		if spec.Keyless {
+			start = m.followOrigin
+		}
+		f.after(spec.Start+f.upTo(time.Second), start)
 	}
 	f.every(100*ms, f.checkMirrors)
 	var list []trust.Mirror

@@ -147,6 +147,13 @@ func (m *mirror) checkIn() {
 	m.checkInAfter(advice.Next*3/5 + m.upTo(advice.Next*2/5))
 }
 
+// followOrigin starts a mirror that has no plan.
+func (m *mirror) followOrigin() {
+	m.started = true
+	m.scheduler.SetRoutes(m.plan.Routes())
+	m.arrange()
+}
+
 // checkInAfter has the mirror check in then, unless it does so sooner.
 func (m *mirror) checkInAfter(wait time.Duration) {
 	before := m.checkIns

@@ -130,6 +130,9 @@ func (r *request) sendReady(source *host, header int) {
 // admitted asks an origin node's ration.
 func (r *request) admitted(node *host) bool {
 	claim := fleet.Claim{Mirror: r.mirror.number, Share: r.InShare, Leaf: !r.mirror.Relay, Alone: !r.Refusable, Unfed: r.Unfed, Pushed: r.Pushed}
+	if !r.HasPeers {
+		claim = fleet.Claim{Alone: true}
+	}
 	var ids []object.ID
 	for _, want := range r.Wants {
 		ids = append(ids, want.ID)

@@ -3,6 +3,7 @@ package fleetsim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,4 +111,22 @@ func TestKnownAChangeSoonGetsPastThirtyTricklingRelays(t *testing.T) {
 		fault = fmt.Errorf("the last mirror took %v", took)
 	}
 	testbug.Known(t, "limit-most-relays-trickle", fault)
+}
+
+// The origin never refuses a mirror that has no relay, and serves it as it does a holder.
+func TestKnownAKeylessCrowdDoesNotHoldUpAColdFleet(t *testing.T) {
+	t.Parallel()
+	firstCopy := func(crowd int) time.Duration {
+		specs := append(evenFleet(), slices.Repeat([]Spec{{Link: Fast / 2, Keyless: true}}, crowd)...)
+		return New(Options{Mirrors: specs, NoShreds: true, Loss: 1, Seed: 1}).Spread(30e6, 2*time.Minute, 0).Lag(1)
+	}
+	alone, crowded := firstCopy(0), firstCopy(100)
+	if crowded > 30*time.Second { // by then the origin could have sent everyone a copy
+		t.Fatalf("the relays took %v", crowded)
+	}
+	var fault error
+	if crowded > 2*alone {
+		fault = fmt.Errorf("the relays took %v beside the crowd, and %v without it", crowded, alone)
+	}
+	testbug.Known(t, "keyless-crowd-starves-a-cold-fleet", fault)
 }

@@ -40,6 +40,8 @@ type Request struct {
 	Idle bool
 	// Refusable says that the source is the origin, and that the peers would do in the end.
 	Refusable bool
+	// HasPeers says that the source is the origin, and that the receiver knows of peers, whether or not they work.
+	HasPeers bool
 	// InShare says that the source is the origin, and that the receiver is the objects' holder.
 	InShare bool
 	// Unfed says that no peer has given anything since the receiver was last idle.

@@ -234,6 +234,7 @@ func (s *Scheduler) newRequest(source *Source, wants []*Want, choice *choice) *R
 	first := wants[0]
 	r := &Request{Source: source, Job: first.job, Wants: []*Want{first}, Wait: first.job.Wait, bytes: first.size}
 	r.Refusable = source.Role == LastResort && choice.refusable(first)
+	r.HasPeers = source.Role == LastResort && choice.ordinary != 0
 	r.InShare = source.Role == LastResort && first.held
 	r.Unfed = !s.supply.flowing
 	r.Pushed = s.followsStall(r.Job)
