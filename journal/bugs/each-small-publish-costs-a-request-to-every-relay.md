@@ -9,7 +9,7 @@ State: fixed
 **Cause.** Every version had a bundle, and a mirror told every feeder to stop every bundle, though one of 20 kB has five shreds, which had all left. Nothing bounded those requests, so overlapping ones each took a connection.
 Beside that, a group of publishes that were committed together got a bundle only of its last, so mirrors asked for the others' files while more was being pushed.
 
-**Fix.** A feeder is stopped only if it has more left than its lanes hold, and at most three requests are on their way to it. A burst spreads in [steps](../steps.md), at most four a second, each with one bundle of all its versions.
+**Fix.** A feeder of a small bundle is stopped only if it has more left than its lanes hold, and at most three requests are on their way to it. A burst spreads in [steps](../steps.md), at most four a second, each with one bundle of all its versions.
 The case now counts 140 to 432 requests, with 0 to 72 to `/more-shreds`.
 
 **Test.** `TestSmallVersionsCostAMirrorNoRequestsForShreds` in `internal/mirror` counted 54 such requests before, and wants none. `TestABurstIsPushedInAFewStepsThatAllNodesAgreeOn` in `internal/origin` saw 44 bundles where it allows 9, with many files in none.
