@@ -39,6 +39,23 @@ The second had the steps, but not yet the last two changes to the mirror.
 
 **The median of the 10 MB load got worse by 0.4 s.** That is the wait for a step, which `eu` didn't need. The pace is the same for the whole fleet, since a region that skipped other versions would need bundles of its own.
 
+## What each part gains
+
+The Internet fleet with 24 mirrors, on 8 to 12 cores of a quiet machine, in turns. Each figure is one run's p99 in s. "The mirror alone" is the same build with no version ever held.
+
+| | Before | The mirror alone | With steps |
+|---|---|---|---|
+| 16 publishers of 20 kB | 4.5, 8.8, 7.8 | 4.6, 6.1, 5.4 | **1.0, 1.2, 1.0** |
+| Their publishes a second | 65 to 77 | 90 to 112 | 116 to 132 |
+| Copies into a mirror; out of the origin | 3.1; 9.4 | 2.5; 8.6 | 1.6; 4.5 |
+| 10 MB each second | 11.2, 10.0, 8.2 | **4.9, 3.5, 3.6** | 5.7, 5.6, 5.2 |
+| Routine, short of CPU | 2.3, 2.0, 1.7 | | 2.9, 2.3, 1.9 |
+
+**The pace for bytes loses in this fleet.** Its regions have one or two gigabit relays each, and we infer that they can't carry even 8 MB/s. A mirror that must skip all the same waits for a step on top of two transfers.
+The pace stays, since it met the target on 200 real mirrors, where [the build without it](experiments/steps/no-pace-for-bytes.patch) has not been run.
+
+In the routine runs the origin also sent 0.3 more copies, each time. A distant node has more lanes than shreds left, so it was no longer stopped. Feeders of a large bundle now always are.
+
 ## What lost
 
 **Stopping a superseded bundle, and keeping the lanes** ([patch](experiments/steps/stop-only.patch)). We expected it to win, since the mirror stays in the push. But behind any buffer the bundle has been sent already.
