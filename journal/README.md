@@ -111,12 +111,14 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [relay-cpu](relay-cpu.md) | Where does a mirror's CPU time go? |
 | | [coded-push](coded-push.md) | Does pushing a change with parity beat pulling it? |
 | | [pushed-mirror-cost](pushed-mirror-cost.md) | What does a pushed mirror's CPU go to? |
+| | [mirror-cpu](mirror-cpu.md) | How much of that could be cut, and why did the collector take the rest? |
 | | [giving-up-a-push](giving-up-a-push.md) | When is asking quicker than a push that is slow? |
 | | [where-the-time-goes](where-the-time-goes.md) | In which phase, and on what, do 600 real mirrors spend a publish? Why are the last ones last? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
 | | [bursts](bursts.md) | Why did a burst of versions stall the fleet, and how do neighbours agree on a target? |
 | | [steps](steps.md) | How does the push keep up with 100 publishes a second, or with 10 MB in each? |
 | | [rebooted-mirrors](rebooted-mirrors.md) | What may a mirror offer after a reboot? |
+| | [witnesses-in-a-burst](witnesses-in-a-burst.md) | How are witnesses told with few requests, and no wait? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
 | | [http-misses](http-misses.md) | What does a cache miss cost, and which requests had nobody timed? |
 | | [whole-sessions](whole-sessions.md) | Do a second HTTP server and an allocator pay in whole sessions, and where is the roofline? |

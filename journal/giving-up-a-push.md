@@ -32,6 +32,19 @@ A liar, a trickler and a withholder among 20 real mirrors gave a p99 of 8.5 and 
 A mirror that is short of CPU waits up to 6 s for its push, which may explain it.
 With 24 mirrors on 12 calmer cores the same three gave 3.9 s, and 3.9 s on 0.7.0, in one run each. Two mirrors were late, both in `asia`, which had a single gigabit relay. The others stayed under 1.7 s.
 
+A model traced it on 0.9.0, with `fleet --internet --mirrors 20` on six busy cores, in one run each. That fleet has four gigabit relays, so three bad ones leave two regions with none.
+
+| The three relays | p99, s: `eu` | `us` | `asia` |
+|---|---|---|---|
+| Lie | 1.6 | 2.9 | 8.2 |
+| Withhold | 2.2 | 5.5 | 3.4 |
+| Trickle | 1.9 | 3.8 | 2.8 |
+| One of each | 1.9 | 6.3 | 6.0 |
+
+`eu`, which kept a sound gigabit relay, was hardly hurt. In the first run the liar in `asia` had lost its place, and the region's only holder had an uplink of 50 Mbit/s and two followers.
+Their two copies take 3.2 s of that link, and 4 s with parity; they had each version 2.1 to 6.9 s after the holder. With under three followers a relay's rate is never held against it, so its rating stayed at 20 MB/s.
+So most of this is the uplinks that are left, and not the kind of fault. The runs weren't compared with three frozen relays, and nothing was changed.
+
 ## What failed
 
 [These](experiments/coded-push/relieve-and-widen.patch) ran with 210 fast mirrors and four seeds, beside a more patient rule that gave 1.83 s.

@@ -159,5 +159,7 @@ A backup names the witnesses of its day, so any change of them gives the disk a 
 The disk is the same in both, and so is all that the peers have heard. So the answer is the same, and only 503 is right in the second. To need most peers for each switch gives up the second promise, for as long as they are away. That is the commoner fault: relays are volunteers', and a region can lose them all.
 So the third gives way, but only where the two can't be told apart. A mirror that has seen the outage has left a pledge with its peers, which the second history lacks.
 
+[A later change](witnesses-in-a-burst.md) hides that round trip behind a push, and tells fewer witnesses in a burst.
+
 **What remains.** A mirror can't wait for ever for witnesses that it has left. One that stays up, and is out of the mirror's reach from the backup to the restore, still vouches if the restored settings name it. So do the peers of a pledge, for a backup from that outage in a later one: our first version waited an hour for those, but a disaster often takes peers too. Each is told as soon as it can be, for 30 days.
 A single run with `--once`, and a mirror's very first version, don't wait for witnesses either.

@@ -104,3 +104,5 @@ Nor does the bound rest on targets expiring: with 10 minutes of retention, 75 mi
 **On 0.8.0** the case of 90 mirrors on one core failed once, with 11.9 copies against its limit of 8. Other fault runs were sharing its cores, and the change took 75 s. The cause wasn't traced.
 On idle cores it took 4.2 copies, and six builds from along the last changes to the push took 4.2 to 6.1, so none of those is to blame by itself. With 130 mirrors, in two runs each,
 0.8.0 took 5.0 and 6.7 copies, the push before those changes 9.3 twice, and 0.7.0 6.8 and 6.9.
+
+**On 0.9.0** that case took 4.1 to 6.4 copies in eleven runs, of builds from along its changes, on a machine whose load went up to 276. The 11.9 didn't recur, so its cause is still unknown, and the ration is unchanged.
