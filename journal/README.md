@@ -52,6 +52,8 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [failover](failover.md) | Why did losing a far leader take 8 s, and why does a silent node cost 2? |
 | | [quick-failover](quick-failover.md) | What does losing a leader in mid-upload cost? |
 | | [far-publish](far-publish.md) | Should a publisher send to every node at once? |
+| | [far-failover](far-failover.md) | Where does a far failover spend its time, on real machines? |
+| | [lanes-at-every-node](lanes-at-every-node.md) | Should holders wait for their own region's node? |
 | | [shared-stamps](shared-stamps.md) | How does a burst keep files' dates from running ahead? |
 | | [stages](stages.md) | How does a release spread ahead of its version? |
 | | [many-revisions](many-revisions.md) | How does a stage take 100,000 jobs? |
@@ -66,6 +68,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [job-keys](job-keys.md) | How does an expired key leave? |
 | | [pipelines](pipelines.md) | What does a release pipeline need around a publish? |
 | | [steady-lead](steady-lead.md) | How does the lead stay put under a crowd of readers? |
+| | [starved-leader](starved-leader.md) | When should a starved leader give way? |
 | | [publishers-share](publishers-share.md) | What stops one publisher from filling the origin's disks? |
 | | [origin-tests](origin-tests.md) | How are real elections tested on a machine of any speed? |
 | | [working-copy](working-copy.md) | How does a publisher remember 2 million entries, and find what changed? |

@@ -1,6 +1,6 @@
 # Across regions, a publish waits 5.3 s when the leader goes dark
 
-State: partly fixed (the limit is [still missed narrowly](#the-catch-up-with-a-list) after most nodes have restarted)
+State: partly fixed (the limit is [still missed](#what-is-left) after most nodes have restarted, if a far follower has missed many files)
 
 **Found by** `slipway-lab faults --far --farm 24 --seed 3`, on four cores.
 
@@ -85,3 +85,11 @@ Three passes so near the limit don't show that it is always met.
 In the next run the same read took 1.05 s for the root and 2.4 s for one node. The silent mirror stayed ahead of the origin for objects too.
 Now a mirror that has been outwaited by a second for a root is asked last for the next 8 s, and a wave of requests follows at once when the last has failed, though an earlier one is still silent.
 `TestAFrozenMirrorDelaysAReadOfWhatOnlyTheOriginHasOnce` took 3.5 to 5.1 s in eight runs, and now takes under 1.2. Leaving such a mirror out of the session was weighed: one lost packet would then send a whole download to the origin.
+
+## What is left
+
+[A later round](../far-failover.md#after-two-of-three-nodes-restart) traced seeds 4411 and 910041 again, and mended four more causes. `TestANewLeaderPushesWhatAFarFollowerThatItNeedsHasMissed` and three tests beside it were seen to fail without them.
+
+No publish can commit until the follower has every entry before it, so the wait grows with what that has missed. `TestKnownAPublishWaitsUnderFiveSecondsForAFarFollowerThatMissedManyFiles` shows it with 14,400 files: about 6.5 s.
+
+**Cost.** A node that is behind makes 64 handshakes with each of up to two others during an election. A far catch-up of over 2 MB spends a round trip on asking for a push, which a leader that has committed declines.
