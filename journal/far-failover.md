@@ -60,7 +60,20 @@ Heartbeats on a second connection would hide lost packets altogether. That was n
 | A builder's upload | **1.5** | 0 | A restarted leader didn't count as a successor, so it paused stages for the versions that had waited. It no longer does. |
 | Copying and committing | 1.1 | 1.5 | A leader opens its lanes when it is elected, not at its first commit. |
 
-FAULTS
+Each figure below is one run's longest wait of a publish, in s, on five cores of a busy machine. Those in bold broke the limit of 5. No run broke another promise, but for one early expiry at a mirror that had been cut off, which had another cause.
+
+| `faults --far` | Before | With all but the push | With all |
+|---|---|---|---|
+| 4411 `--stages --for 14s`, alternately | **5.1**, **6.5**, 4.1 | | 3.4, 3.9, 3.2 |
+| 4411 `--stages` | 4.6 | **5.8** | **6.0**, untraced |
+| 910041 `--afar --stages` | 4.5, and **an addition of 5.7** | 4.0 | 3.3 |
+| 910033 `--farm 24` | | 3.2 | |
+| 57112 `--afar --uploads` | | 3.0 | |
+| 7301 `--afar --farm 6 --stages` | | 4.1 † | |
+| 820004 `--stages` | | | 3.3 † |
+| 8111 `--farm 8 --stages` | | | 4.2 |
+
+† Some stalls were excused for hiccups. The builds that took turns also differ by an hour of other work on mirrors. So the limit is met more often, and still not always.
 
 ## What stands in the way
 
