@@ -129,6 +129,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [readers-last](readers-last.md) | How do readers give way on a full link, with no setting? |
 | | [big-mirrors](big-mirrors.md) | How does a mirror hold 20,000 downloads, and why not with sendfile? |
 | | [send-cost](send-cost.md) | How do 19,000 downloads share two cores, and why is nothing sent without a copy? |
+| | [cold-start](cold-start.md) | Why did a cold fleet copy small files at a third of its links' rate? |
 | | [first-copy](first-copy.md) | Why is a first copy slower than 17 rsyncs? |
 | | [pages](pages.md) | What do listings and error pages show, and to whom? |
 | | [unpinned](unpinned.md) | How do unchanged machines and caches live with versions? |
