@@ -58,8 +58,9 @@ func (t *entryTable) StopNotifying(ids []object.ID, arrived chan<- object.ID) {
 
 // announce tells those who wait for an object. The caller holds mu.
 func (t *entryTable) announce(id object.ID) {
-	for _, arrived := range t.arrivals[id] {
+	waiting := t.arrivals[id]
+	delete(t.arrivals, id)
+	for _, arrived := range waiting {
 		arrived <- id
 	}
-	delete(t.arrivals, id)
 }
