@@ -21,7 +21,7 @@ aria2 refuses that resume too. Wget2 still ends with a wrong file.
 
 **Fix.** By a model, for paths that aren't write-once.
 
-- wget that seems to come through a proxy gets that 206. Its own requests say `Connection: Keep-Alive`, which no proxy passes on.
+- wget that seems to come through a proxy gets that 206. Its own requests say `Connection: Keep-Alive`, which no proxy passes on. The first form also gave it to a script that only borrowed wget's name, as the check of the promises found, so wget's `Accept` must be there too.
 - curl that comes through a proxy is redirected to a URL with `?whole`, at which a mirror refuses a blind resume. Serving curl itself would also do, but would move every image behind a TLS proxy from the mirrors to the redirector.
 
 **Test.** `TestACacheThatHidesARangeFromTheRedirectorSplicesNothing`. The case passes with its check of the guide taken out.

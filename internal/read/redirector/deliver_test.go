@@ -97,6 +97,21 @@ func TestAClientIsSentOnlyToAnAddressLikeItsOwn(t *testing.T) {
 	})
 }
 
+func TestOnlyWgetBehindANamelessProxyGetsAWholeFileAsPartial(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.wantStatus(http.StatusOK, "/iso/x.iso", "User-Agent", wget)
+		for header, status := range map[[2]string]int{
+			{"Connection", "Keep-Alive"}: http.StatusOK, {"Via", "1.1 cdn"}: http.StatusOK, {"CDN-Loop", "nginx"}: http.StatusOK,
+			{"Connection", "close"}: http.StatusPartialContent, {"X-Forwarded-For", "192.0.2.7"}: http.StatusPartialContent,
+		} {
+			if got := s.wantStatus(status, "/iso/x.iso", "User-Agent", wget, "Accept", "*/*", header[0], header[1]); got.body != "one" {
+				t.Errorf("with %q it gives %q", header, got.body)
+			}
+		}
+	})
+}
+
 func TestAResumeWaitsForItsVersionsCheckpoint(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()

@@ -110,8 +110,9 @@ func (r *request) mayResumeElsewhere() bool {
 // mayBeWgetsResume reports whether wget seems to ask for a whole file through a cache such as nginx's, which drops a resume's range.
 // CDNs, which name themselves, are left out, since one might refuse a partial answer that they haven't asked for.
 func (r *request) mayBeWgetsResume() bool {
-	isDirect := !r.isProxied() && r.Header.Get("Connection") == "Keep-Alive"
-	return strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.asksForAll() && !isDirect && r.Header["Via"] == nil && !r.fromCDN()
+	isWget := strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Header["Accept"] != nil                         // scripts that borrow its name may want 200
+	isDirect := !r.isProxied() && slices.Contains([]string{"Keep-Alive", "Close"}, r.Header.Get("Connection")) // as wget spells them
+	return isWget && r.asksForAll() && !isDirect && r.Header["Via"] == nil && !r.fromCDN()
 }
 
 // mayBeCurlsResume reports whether curl seems to ask for a whole file through any proxy. It would take a hidden range to the mirror.

@@ -102,9 +102,6 @@ func (d *door) get(path string, headers ...string) response {
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
-	if request.UserAgent() == wget && request.Header["Connection"] == nil {
-		request.Header.Set("Connection", "Keep-Alive")
-	}
 	got, err := d.site.client.Do(request)
 	if err != nil {
 		return response{body: err.Error()}
