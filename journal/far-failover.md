@@ -31,11 +31,25 @@ Each has a test that was seen to fail without it, but for the two marked. The ga
 |---|---|---|
 | An election needs both survivors. `asia`'s lossy link had raised [its patience](quick-failover.md#the-timer) to 1.4 or 1.5 s, where the other's was 0.5 to 0.8. | A follower waits 0.7 s at most once another has asked for votes. | 0.55 to 0.65, frozen |
 | The successor stood a tick after it had missed the leader. | At once, since the others keep its request. No test. | 0.1, frozen |
-| An upload has two or three calls under way. All but one had to make a handshake with the new leader, and the bytes waited for the slowest. | The publisher opens four connections during the election. | 0 to 0.45 |
+| An upload has two or three calls under way. After a freeze, all but one had to make a handshake with the new leader, and the bytes waited for the slowest. | The publisher opens four connections during the election. | 0.27, frozen |
 | Lanes followed the lead only if bytes had been offered to the old leader. | Also if it had only been asked about them. | 0.19 |
 | A late reply to the first probe replaced the new leader's own word, which was then asked for again. | The fuller word is kept for its second. | 0.09, in the lab |
 | A leader that has lately started asks 16 mirrors first. It began that during the election, but then drew 16 others. | It keeps the draw. | 0.16, or the whole wait for a silent one |
 | The end of a node's last term had left it believing that no majority had room, so it confirmed the first tickets. This cause is inferred. | A poll that is cut short says nothing. No test. | 0.16 |
+
+### The second run
+
+The same plan ran again with those changes, and with others' work on mirrors and the push. Each figure is one publish.
+
+| The fleet's p99, s | 0.8.0, with 600 mirrors | First run | Second run | Target |
+|---|---|---|---|---|
+| Quiet: all 12 | 2.59 | 2.04 | **1.76** | 2.0 |
+| The leader killed | 3.29, 3.28 | 3.33, 3.65 | 3.29, 3.35 | 3: **missed** |
+| Frozen | 5.48, 5.43 | 4.83, 4.48 | 4.06, 3.19 | 3.5: **missed** once |
+
+- In the frozen run that missed, both followers' patience had grown, to 1.1 and 1.2 s, so neither could second the other sooner. Heartbeats queue behind a push on the leader's full link; that this was why is a guess.
+- **Two of our readings were wrong.** We had put all of the slow `missing` call down to a handshake. It takes three round trips on an open connection too, as it lists the chunks of the 32 MB index. Only the frozen run's other three were a handshake.
+  And that index made the expected upload look too large for lanes, so they still opened late, by one round trip. That was mended after the run, and should gain 0.09 s. The lab's index of 1 MB had shown neither.
 
 ### The seconded timeout
 
@@ -78,6 +92,7 @@ Each figure below is one run's longest wait of a publish, in s, on five cores of
 ## What stands in the way
 
 - **An election is three far round trips,** with the first commit: 0.45 s. Finding a frozen leader adds 0.7 s or more.
+- **Asking what the new leader lacks** takes three round trips with a large index, or 0.28 s. Spread over the open connections it would take two.
 - **The upload over 96 cold lanes** takes five to seven round trips, or 0.5 to 0.65 s. With 192 it was [0.12 s less](far-publish.md#what-stands-in-the-way).
-- **The spread** takes 1.35 to 1.5 s from the coding to the p99, and more under a stage. So a frozen leader can't cost much under 3.3 s.
+- **The spread** takes 1.2 to 1.3 s from the coding to the p99, and more under a stage.
 - **A follower that has missed many files** gets their entries over one cold connection. Compressing them would change what nodes send each other.

@@ -26,7 +26,8 @@ Which nodes are remote is judged against the nearest of all, dead or alive. A fi
 | The lab, 10 mirrors, one run each: quiet publishes | 2.09, 2.17, 2.30 | 1.90 to 2.14, in five |
 | The leader frozen in mid-upload | 4.52, 3.87 | 3.96, 3.47 |
 | The publishes after that, with the leader in `us` | 2.77 to 4.41 | 2.33 to 2.48 |
-| Real machines, quiet: all 12 publishes | 2.59, with 600 mirrors on other machines | **2.04**; `eu` 1.95, `us` 2.00, `asia` 2.06 |
+| Real machines, quiet: all 12 publishes | 2.59, with 600 mirrors on other machines | 2.04 |
+| The same with the lower paces below, and others' work on mirrors | | **1.76**; `eu` 1.64, `us` 1.74, `asia` 1.79 |
 
 ## What it costs
 
@@ -41,6 +42,7 @@ The first version offered 40 MB/s to its own region and 20 to each other, beside
 
 It got worse as the run went on. Lanes that had lost packets were slow, which the sender took for a crowded link, so it kept 60 to 150 of its 288 busy long after the push had ended.
 So the paces are now 24 and 16 MB/s, and the number of busy lanes doubles after each pause.
+In the second run, on another set of machines, `us` had the tree after 0.04 to 0.22 s and `asia` after 0.34 to 0.63, and every quiet publish was acknowledged in 0.79 to 0.87. The origin sent 5.6 copies, clients included.
 
 - Each node has lanes from the holders of every region: about 400 more sockets.
 - Gigabit mirrors beside the leader get a change at 24 MB/s, not 40. Those on 100 Mbit/s set the p99.

@@ -38,3 +38,4 @@ A node that is about to hand the lead to one [nearer to the publishers](far-uplo
 
 - A handover, as when the lead follows the publishers. If the starved node was the one beside them, each publish then takes about 0.7 s more than it would there on a sound host.
 - The tests give each node a share, and check the rule. The probe has a test on the simulated clock. It has not met real stolen time.
+- In one run of the real program, a leader that was held to one core kept the lead. Once two spinning processes shared that core it measured 27% against 79%, and handed over after 9 s.

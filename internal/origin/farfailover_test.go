@@ -42,7 +42,7 @@ func TestLanesOpenToANewLeaderBeforeItHasSaidWhatItLacks(t *testing.T) {
 			return roundTrip
 		})
 		id := begin(t, client)
-		client.ExpectUpload(id, 10_000_000)
+		client.ExpectUpload(id, 42_000_000) // a routine change, and a large index
 		first.Stop()
 		testrepo.Must(client.Missing(t.Context(), id, nil))
 		greeted := 0

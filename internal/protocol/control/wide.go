@@ -72,7 +72,7 @@ func (c *Client) ExpectUpload(request string, bytes int) {
 		w := found.(*wideUpload)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		w.expected, w.expectedBy = bytes, leader.node
+		w.expected, w.expectedBy = min(bytes, mostWide), leader.node // of an edited index, little will be missing
 		w.predial(c, leader.node, bytes)
 	}
 }
