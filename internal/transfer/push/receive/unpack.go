@@ -46,9 +46,26 @@ func (r *Receiver) Unpack(ctx context.Context, after, through uint64, fetched *a
 		}
 		a.unpacked.Store(ctx.Err() == nil)
 	}
+	if a := r.stillSealed(after, through); a != nil && behind && ctx.Err() == nil {
+		r.log.Debug("behind the push", "version", a.bundle.Version, "sealed", true)
+		r.giveUp(a)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.passed, r.passedAt, r.unpacked = through, time.Now(), fetched.Load()
+}
+
+// stillSealed returns a large arrival between two versions whose key is behind its shreds, or nil.
+// Once the sync has gone on without it, it only takes the link.
+func (r *Receiver) stillSealed(after, before uint64) *arrival {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, a := range r.arrivals {
+		if b := a.bundle.Note(); b.IsSealed() && b.Version > after && b.Version < before && b.Size >= tellingSize && a.underWay() {
+			return a
+		}
+	}
+	return nil
 }
 
 // next returns the oldest arrival to unpack, or nil. It gives the last version's bundle a moment to have its key, if one is
