@@ -174,7 +174,7 @@ The rest was run with the detector's scheduler and no detector, as above, on one
 | Test | Failed | Cause | Now |
 |---|---|---|---|
 | `TestABadRelayIsRoutedAround/trickles` | 6 of 102, and 13 of 96 on later code | [The product's](bugs/new-lanes-bring-a-version-twice.md) | 0 of 173 |
-| `TestAMirrorSkipsThePushesThatItsLinkCannotCarry` | 2 of 8 | The product's: a note was behind the last bundle's shreds. Its author mended that. | |
+| `TestAMirrorSkipsThePushesThatItsLinkCannotCarry` | 2 of 8 | The product's, twice: a note was behind the last bundle's shreds, which its author mended, and then [a key was](bugs/late-key-keeps-a-queued-push-going.md) | 0 of 114 |
 | `TestAMirrorThatCannotFetchALostPack…` | 11 of 150 | It slept for 1 s, and the collector's next round came at that same moment | It also waits until that moment's work is done. 0 of 150. |
 | `TestAStarvedHolderGivesUpWhenItsFellowsAllButStop` | 3 of 200 | It slowed the fellows by giving them new uplinks, so writes that were queued kept the old rate. They stopped about 10 s late, when the push was nearly over. | The rate changes at once. 300 runs gave up within 7 s, so the limit is 12 s and not 20. Without the product's rule it takes 41. |
 | `TestTheCacheYieldsToTheRestOfTheHeap…` | 12 of 40 repeats | Its baseline, after one collection, counted an earlier test's cache of 56 MiB | The least of ten collections. 0 of 60. |
