@@ -57,7 +57,9 @@ It then showed `asia`'s 4 MB/s. These have 500 MB, whose floor is 41 s, and one 
 | Both of those | 57.6 | 75 |
 | All | 50.3, 51.3 | 59, 58 |
 
-**It misled us.** Its last row is the build that was a loss on real machines. It has no manifest nodes and no CPU, and so neither the wrong ratings nor the collector.
+With large objects, 120 mirrors and two seeds, a change of 250 MB takes exactly as long as before. A first copy of as much ended after 29.7 and 43.9 s, for 32.2 and 46.2.
+
+**The simulator misled us.** The table's last row is the build that was a loss on real machines. It has no manifest nodes and no CPU, and so neither the wrong ratings nor the collector.
 With pauses and slow hosts added, and two thirds of the holders passed over once, it did show the lasting jam: 3.7 MB/s in `us` without the patience, and 7 to 8 with it. Four or eight lanes at each holder, and twice the connections to the origin, gained nothing clear.
 
 ## Wrong guesses

@@ -27,7 +27,7 @@ So the crowd used up every object's copies, and the holders were refused their s
 
 **Test** `TestMirrorsWithNoPeersLeaveTheHoldersTheirCopies`, and the limit of 30 s in `TestKnownAKeylessCrowdDoesNotHoldUpAColdFleet`, whose expected failure is what remains.
 
-**What remains** In that last run the first two publishes took 13 and 7 s, and the origin sent 26 copies. With under eight relays nothing is rationed, so the fix changes nothing: six took 30 to 40 s beside a crowd, and under 10 without.
+**What remains** In that last run the first two publishes took 13 and 7 s, and the origin sent 26 copies. With under eight relays nothing is rationed, so the fix changes nothing: six took about 40 s beside a crowd, and under 10 without.
 
 **What failed**
 
