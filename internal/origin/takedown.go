@@ -36,6 +36,8 @@ func (s *adminService) takeDown(ctx context.Context, from control.Caller, reques
 	path, file, err := s.findNamed(ctx, request)
 	if err == nil && request.StillIn != 0 {
 		err = s.refuseChanged(ctx, request, file)
+	} else if errors.Is(err, fail.ErrExpired) && request.StillIn != 0 && request.Stage.Name == "" {
+		path, file, err = s.findKept(ctx, request, err)
 	}
 	if err == nil && request.Newest {
 		err = s.refuseMended(ctx, request, path, file)

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -58,6 +60,35 @@ func TestATakedownThatIsRunAgainSparesAMendedFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATakedownThatIsRunAgainFinishesThoughItsVersionHasExpired(t *testing.T) {
+	withShortRetention(t, func(t *testing.T, c *cluster) {
+		c.Publish(files{"pool/ordered": "1", "pool/kept": "2", "pool/mended": "3"})
+		stateDir := t.TempDir()
+		run := func(path control.Path, reportErr error) (order trust.Order, _ error) {
+			err := c.Admin.RunTakedown(t.Context(), stateDir, control.Takedown{Path: path, Reason: "backdoor"}, func(given trust.Order) error {
+				order = given
+				return reportErr
+			})
+			return order, err
+		}
+		for _, path := range []control.Path{"pool/ordered", "pool/kept", "pool/mended"} {
+			if order, _ := run(path, fail.ErrUnavailable); path != "pool/ordered" {
+				check(t, c.Admin.Lift(t.Context(), order.ID)) // as if the run had been killed before it gave one
+			}
+		}
+		c.Publish(files{"pool/mended": "sound"})
+		c.Publish(files{"pool/other": "4"})
+		time.Sleep(10 * time.Minute)
+		for path, content := range map[control.Path]string{"pool/ordered": "1", "pool/kept": "2"} {
+			if order, err := run(path, nil); err != nil || order.Lifted || order.File != object.Sum([]byte(content)) {
+				t.Errorf("%s gave %+v, and %v", path, order, err)
+			}
+		}
+		_, err := run("pool/mended", nil)
+		wantError(t, err, fail.ErrExpired)
+	})
 }
 
 func TestAnOrderIsSignedByItsID(t *testing.T) {

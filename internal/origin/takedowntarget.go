@@ -11,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
+	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store"
@@ -63,6 +64,42 @@ func (s *adminService) refuseChanged(ctx context.Context, request control.Takedo
 	}
 	return cmp.Or(err, fail.As(fail.ErrConflict, "conflict: nothing was taken down, because %q has changed since an unfinished run of this command; "+
 		"give %s to finish that, or %s to take down what it has now", request.Path, request.Flag(), newest.Flag()))
+}
+
+// findKept finishes a run whose version has expired, if the audit log shows that the path still has its file. Or else it returns expired.
+func (s *adminService) findKept(ctx context.Context, request control.Takedown, expired error) (resolved string, file manifest.Entry, err error) {
+	resolved, file, err = s.findFile(ctx, string(request.Path), request.StillIn)
+	if errors.Is(err, fail.ErrNotFound) || (err == nil && resolved != string(request.Path)) { // the log can't tell where symlinks have led
+		err = expired
+	}
+	if err != nil || s.replica.takedowns().Check(file.Sum) != nil { // to give an order again erases nothing more
+		return resolved, file, err
+	}
+	current := s.replica.record()
+	release, err := s.replica.recordRefs.Keep(current.Tree)
+	defer release()
+	if err != nil {
+		return "", file, err
+	}
+	isOnTheWay := func(changed string) bool { return manifest.Within(resolved, changed) }
+	for act, err := range record.BackwardWithPaths(ctx, s.replica.store, current, isOnTheWay) {
+		switch {
+		case err != nil:
+			return "", file, err
+		case act.Version != 0 && act.Version <= request.Version:
+			return resolved, file, nil
+		case act.Action == control.ActsLost, act.Action == control.Recovered, act.PathsUnknown:
+			return "", file, expired
+		case act.Version == 0:
+			continue
+		}
+		for matters, err := range act.AllPaths {
+			if matters || err != nil {
+				return "", file, expired
+			}
+		}
+	}
+	return "", file, expired
 }
 
 // refuseMended refuses a bare path whose file has replaced one that is taken down. Erasing can't be undone,
