@@ -39,13 +39,15 @@ Each has a test that was seen to fail without it, but for the two marked. The ga
 
 ### The second run
 
-The same plan ran again with those changes, and with others' work on mirrors and the push. Each figure is one publish.
+The same plan ran again with those changes, and with others' work on mirrors and the push. The killed and frozen rows have a figure for each strike.
 
 | The fleet's p99, s | 0.8.0, with 600 mirrors | First run | Second run | Target |
 |---|---|---|---|---|
 | Quiet: all 12 | 2.59 | 2.04 | **1.76** | 2.0 |
 | The leader killed | 3.29, 3.28 | 3.33, 3.65 | 3.29, 3.35 | 3: **missed** |
 | Frozen | 5.48, 5.43 | 4.83, 4.48 | 4.06, 3.19 | 3.5: **missed** once |
+| Release day's fixes, servers killed | 5.55 | 3.43, with no stock clients | 3.25 | 3: **missed** |
+| Its struck fix is acknowledged | 4.4 | 2.43 | 2.04 | |
 
 - In the frozen run that missed, both followers' patience had grown, to 1.1 and 1.2 s, so neither could second the other sooner. Heartbeats queue behind a push on the leader's full link; that this was why is a guess.
 - **Two of our readings were wrong.** We had put all of the slow `missing` call down to a handshake. It takes three round trips on an open connection too, as it lists the chunks of the 32 MB index. Only the frozen run's other three were a handshake.
