@@ -28,7 +28,7 @@ Times are in s, at the 168 fast mirrors. A phase has three: when half of the mac
 
 | | Routine: 14, 4 s apart | One each second: 40 | Storm: 3,124, 104 a second | Cold start |
 |---|---|---|---|---|
-| **Took: p50; p99** | **1.41; 1.74** | **1.51; 6.60** | **18.6; over 50** | **The last: 577** |
+| **Took: p50; p99** | **1.41; 1.74** | **1.51; 6.60** | **18.6; never** | **The last: 577** |
 | The limit | 1.1 | 1.1 | 0.5 | 175 |
 | Committed and acknowledged | 0.28 | 0.29 | 0.29 | |
 | The mirror has heard of it | 0.36, 0.41, 0.61 | 0.41, 0.50, 0.69 | 0.34, 0.43, 0.52 | |
