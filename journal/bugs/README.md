@@ -95,7 +95,7 @@ A number with several causes has a page for each.
 | [78. A mirror that filled its disk stays stuck](078-full-mirror-stays-stuck.md) | fixed |
 | [79. A mirror keeps retrying a target that nobody has](079-unfetchable-target.md) | fixed |
 | [80. A killed mount can't die, and hangs its readers](080-killed-mount-hangs.md) | fixed |
-| [81. Starved mirrors flood the origin](081-starved-fleet-floods-origin.md) | partly fixed |
+| [81. Starved mirrors flood the origin](081-starved-fleet-floods-origin.md) | partly fixed (not with fewer than eight working relays, nor until nine upgraded mirrors are starved at one node, nor at a fleet's very first start) |
 | [82. One publisher crashes the leader with a nested chunk list](082-nested-list-crashes-leader.md) | fixed |
 | [82. One publisher exhausts the leader's memory](082-publisher-exhausts-leaders-memory.md) | fixed (the crash on a nested list has its own entry) |
 | [83. One publisher stops or fails the others](083-publisher-stops-others.md) | fixed |
@@ -127,7 +127,7 @@ A number with several causes has a page for each.
 | [106. A leader with a slow disk keeps the lead](106-slow-leader-keeps-lead.md) | fixed |
 | [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed, if this was its cause: the first sighting's messages were not kept |
 | [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
-| [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | fixed, but for copy-on-write file systems |
+| [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | fixed, but for copy-on-write file systems and a folder with no room for a reserve |
 | [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed |
 | [111. Publishes were unfinished on 1 Mbit/s when a run ended](111-unfinished-on-slow-links.md) | only slow |
 | [112. `slow outlast` and `slow first-copy` miss their limits on some seeds](112-slow-scenarios-miss-their-targets.md) | only slow |
@@ -459,7 +459,7 @@ Those that had no page above.
 | [The guards on a landing's own changes don't see the stage](landing-rules-miss-the-stage.md) | fixed |
 | [When most relays begin to trickle, one change goes at their pace](limit-most-relays-trickle.md) | fixed (with 70% of 45 relays trickling, a change still takes about 15 s) |
 | [Two removed nodes and one listed address pass for the origin](new-endorsement-needs-no-address.md) | fixed, and in no release |
-| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | partly fixed (the limit is [still missed narrowly](#the-catch-up-with-a-list) after most nodes have restarted) |
+| [Across regions, a publish waits 5.3 s when the leader goes dark](new-far-failover-waits-over-5s.md) | partly fixed (the limit is [still missed](#what-is-left) after most nodes have restarted, if a far follower has missed many files) |
 | [A mount refuses a file that has just been restored](mount-refuses-a-file-that-has-been-restored.md) | fixed |
 | [A leader with a full disk fails publishes while it hands over](new-full-leader-fails-while-handing-over.md) | fixed |
 | [Nodes that a recovery left behind acknowledge publishers who can reach the recovered node](new-shared-silence-hides-recovery.md) | fixed, and in no release |
@@ -713,7 +713,7 @@ Those that had no page above.
 | [A `mv` that landed says that nothing was published](mv-that-landed-says-nothing-was-published.md) | fixed |
 | [Named mirror gets 8s whatever the timeout](named-mirror-gets-8s-whatever-the-timeout.md) | fixed |
 | [A narrow key spread a release's stage in advance](narrow-key-spreads-stage-in-advance.md) | fixed |
-| [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | fixed |
+| [An export that is made after a recovery dates an index back](new-export-dates-an-index-back.md) | fixed, but for an older export's packages |
 | [A new publisher's request is called malformed by a leader on 0.6.0](new-publisher-fails-at-an-old-leader.md) | fixed |
 | [A new redirector misses a change that is older than every retained version](new-redirector-misses-an-old-change.md) | fixed |
 | [`SlipwayNoLeader` misses a dead origin](no-leader-alert-misses-a-dead-origin.md) | fixed |
@@ -876,7 +876,7 @@ Those that had no page above.
 | [--when-spread is refused because its base has expired](when-spread-outlasts-its-base.md) | fixed |
 | [A wider revert under a used id exits 0 and reverts nothing](wider-revert-with-a-used-id-says-done.md) | fixed |
 | [A refusal's advice leaves an index that names a deleted package](withdrawing-a-colleagues-package-is-refused.md) | fixed |
-| [An addition to a stage waits for far or slow followers](additions-wait-for-far-followers.md) | fixed, but for a far builder's own upload |
+| [An addition to a stage waits for far or slow followers](additions-wait-for-far-followers.md) | fixed |
 | [apt took a round trip for each package](apt-install-takes-a-round-trip-per-package.md) | fixed |
 | [aria2 saved the Metalink under the image's name](aria2-saves-the-metalink-as-the-iso.md) | fixed |
 | [A cache's miss outlasted its timeout](cache-miss-outlasts-its-timeout.md) | fixed |
@@ -960,11 +960,11 @@ Those that had no page above.
 | [A late reader of an export gets another version through a symlink](export-reader-gets-another-version-through-a-symlink.md) | fixed for symlinks; open for `..` |
 | [A late reader of an export gets another version through two symlinks](export-reader-gets-another-version-through-two-symlinks.md) | fixed |
 | [Mending an export puts another version under a pinned URL](export-repair-puts-another-version-under-a-pinned-url.md) | fixed |
-| [A far publisher on a slow uplink loses 2 to 4 s](far-publisher-on-a-slow-uplink-loses-time.md) | only slow |
+| [A far publisher on a slow uplink loses 2 to 4 s](far-publisher-on-a-slow-uplink-loses-time.md) | partly fixed (a publisher with no measure of its link still loses that time) |
 | [A fast clock stretched the week of lost ids](fast-clock-stretches-the-week-of-lost-ids.md) | fixed |
 | [A fix waits behind a stage that has landed](fix-waits-behind-a-landed-stage.md) | no fix possible |
 | [A flat rpm repository's index lands without its package](flat-rpm-index-lands-without-its-package.md) | fixed |
-| [A fleet that is short of CPU is slow](fleet-short-of-cpu-is-slow.md) | only slow |
+| [A fleet that is short of CPU is slow](fleet-short-of-cpu-is-slow.md) | open, and only slow |
 | [A freshly signed Release is refused after a takedown](freshly-signed-release-is-refused-after-a-takedown.md) | fixed, and in no release |
 | [An install falls back to servers that setup no longer allows](https-only-apt-falls-back-to-plain-http.md) | fixed |
 | [The guard on indexes misses a changed link to a folder](index-guard-misses-a-changed-folder-link.md) | fixed |
@@ -1012,7 +1012,7 @@ Those that had no page above.
 | [A staged index lands after its package is taken out](staged-index-lands-after-its-package-is-taken-out.md) | fixed |
 | [A staged Sources is refused after a move to main](staged-sources-refused-after-a-move-to-main.md) | fixed |
 | [An origin that is short of CPU keeps changing leaders](starved-origin-changes-leaders.md) | open |
-| [A crowd of mirrors with no working key starves a new fleet](keyless-crowd-starves-a-cold-fleet.md) | open |
+| [A crowd of mirrors with no working key starves a new fleet](keyless-crowd-starves-a-cold-fleet.md) | partly fixed (the relays now finish, but they and publishes still share the origin's link evenly with the crowd) |
 | [A take-out after a second staging deletes the published file](take-out-after-a-restage-deletes-the-published-file.md) | fixed |
 | [A take-out that is run twice deletes the published file](take-out-run-twice-deletes-the-published-file.md) | fixed |
 | [A backup's file that the user might not read was called damaged](unreadable-backup-is-called-damaged.md) | fixed |
@@ -1042,6 +1042,7 @@ Those that had no page above.
 | [An abandoned download lets one read push out a cache's popular files](abandoned-download-lets-one-read-push-out-a-caches-hot-files.md) | fixed |
 | [An add-only key replaces a file through a stage](add-only-key-replaces-a-file-through-a-stage.md) | fixed |
 | [`--allow-mass-delete` publishes a restored file](allow-mass-delete-publishes-a-restored-file.md) | fixed |
+| [apt is sent back to a dead mirror by a peer](apt-is-sent-back-to-a-dead-mirror-by-a-peer.md) | fixed |
 | [An apt proxy gets translations of another version](apt-proxy-gets-translations-of-another-version.md) | fixed |
 | [apt that retries keeps missing a new repository](apt-that-retries-keeps-missing-a-new-repository.md) | fixed |
 | [apt's update fails with kept lists and a mirror that is behind](apt-update-fails-with-kept-lists-and-a-behind-mirror.md) | fixed |
@@ -1056,13 +1057,15 @@ Those that had no page above.
 | [A cache fetches an old origin's checkpoint for ever](cache-fetches-an-old-origins-checkpoint-for-ever.md) | fixed |
 | [A cache has no config file](cache-has-no-config-file.md) | fixed |
 | [A cache that uses up the inodes stays on its version](cache-that-uses-up-the-inodes-stays-on-its-version.md) | fixed |
-| [A CDN that hides a range splices a download](cdn-that-hides-a-range-splices-a-download.md) | open; a limit of any server behind such a cache |
+| [A CDN that hides a range splices a download](cdn-that-hides-a-range-splices-a-download.md) | fixed for curl that is sent to a mirror, and for wget behind nginx or Varnish 7.1; open for wget behind a cache that names itself, and for Wget2 |
 | [check-indexes ignores .slipwaypartial](check-indexes-ignores-slipwaypartial.md) | fixed |
 | [check-indexes passes a stale repodata.json.zst](check-indexes-passes-a-stale-conda-zst.md) | fixed |
 | [A clock that is set back lets a landing undo a revert](clock-set-back-lets-a-landing-undo-a-revert.md) | fixed |
 | [A closed installer image beneath `dists` is published](closed-installer-image-beneath-dists-is-published.md) | fixed |
+| [The garbage collector takes most of a busy relay's CPU](collector-takes-a-busy-relays-cpu.md) | fixed |
 | [A command that looks like a poll is mixed](command-that-looks-like-a-poll-is-mixed.md) | partly fixed; no rule can fix the rest |
 | [The Compose recipe refuses CRLF files](compose-recipe-refuses-crlf-files.md) | fixed |
+| [A conda shard names a missing package](conda-shard-names-a-missing-package.md) | fixed |
 | [A copied mirror withholds `/latest` after each reboot](copied-mirror-withholds-latest-after-each-reboot.md) | fixed |
 | [A copy that is run again is refused for its source](copy-run-again-is-refused-for-its-source.md) | fixed |
 | [`mirror --once` gives up on a checkpoint that is cut](cron-mirror-gives-up-on-a-cut-checkpoint.md) | fixed |
@@ -1086,9 +1089,10 @@ Those that had no page above.
 | [Dropping a revoked key ends an embargo](dropping-a-revoked-key-ends-an-embargo.md) | fixed |
 | [Dropping an architecture is refused](dropping-an-architecture-is-refused.md) | fixed |
 | [A dry run compares every tag with the head](dry-run-compares-every-tag-with-the-head.md) | fixed |
-| [A dry run passes a tar's hard-linked index](dry-run-passes-a-tars-hard-linked-index.md) | open |
+| [A dry run passes a tar's hard-linked index](dry-run-passes-a-tars-hard-linked-index.md) | fixed |
 | [A dry run with a new .slipwaypartial exits 6](dry-run-with-a-new-slipwaypartial-exits-6.md) | fixed |
 | [Each publish reads every repository](each-publish-reads-every-repository.md) | fixed |
+| [Each small publish costs a request to every relay](each-small-publish-costs-a-request-to-every-relay.md) | fixed |
 | [An embargo and an open stage both take a file](embargo-and-open-stage-both-take-a-file.md) | fixed |
 | [An embargoed file lands during a rolling upgrade from 0.7.0](embargoed-file-lands-during-a-rolling-upgrade.md) | fixed |
 | [An index with no bytes replaces a working one](emptied-index-is-published.md) | fixed |
@@ -1116,6 +1120,7 @@ Those that had no page above.
 | [A peer with a full disk gave no index, and passed its health check](full-peer-gives-503-and-passes-healthz.md) | fixed |
 | [A full mirror that rests repairs nothing](full-resting-mirror-repairs-nothing.md) | fixed |
 | [The git recipe is refused when a folder empties](git-recipe-is-refused-when-a-folder-empties.md) | fixed |
+| [Many grants at once time out at a far origin](grants-time-out-at-a-far-origin.md) | fixed |
 | [apt that came by HTTP is sent to an HTTPS mirror](http-apt-is-sent-to-an-https-mirror.md) | fixed |
 | [`immutable add` reads no audit log past a recovery](immutable-add-reads-no-audit-log-past-a-recovery.md) | fixed |
 | [A taken-down file counts as rewritten](immutable-calls-a-taken-down-file-rewritten.md) | fixed |
@@ -1138,6 +1143,7 @@ Those that had no page above.
 | [Landing a stage in parts undoes a revert](landing-in-parts-undoes-a-revert.md) | fixed |
 | [A landing overtakes a `stage remove`](landing-overtakes-a-stage-remove.md) | fixed |
 | [A large landing with a tree ignores `--overwrite`](large-landing-with-a-tree-ignores-overwrite.md) | fixed |
+| [A queued push whose key is late takes the link from the sync](late-key-keeps-a-queued-push-going.md) | fixed |
 | [A later revision that excludes a folder cancels its check](later-revision-that-excludes-a-folder-cancels-its-check.md) | fixed |
 | [`/latest` sticks after a recovery, with `origin_urls`](latest-sticks-after-a-recovery-with-origin-urls.md) | fixed |
 | [`/latest` sticks when a peer leaves, beside an origin that takes only GET](latest-sticks-when-a-peer-leaves-beside-a-get-only-origin.md) | fixed |
@@ -1157,7 +1163,9 @@ Those that had no page above.
 | [Many takedowns at once pass the origin's memory](many-takedowns-at-once-pass-the-origins-memory.md) | fixed |
 | [`member remove` after a recovery shut a missed mirror out](member-remove-after-a-recovery-shuts-a-missed-mirror-out.md) | fixed |
 | [micromamba mixes a sharded channel](micromamba-mixes-a-sharded-channel.md) | fixed |
+| [A mirror that has a version before the leader's store is unlisted](mirror-ahead-of-the-leader-is-unlisted.md) | fixed |
 | [A mirror's dry run refuses a disk limit that would do](mirror-dry-run-refuses-a-limit-that-would-do.md) | fixed |
+| [A mirror that is upgraded from 0.7.0 withholds `/latest` while the origin is down](mirror-from-0.7-withholds-latest.md) | fixed (never released) |
 | [A mirror never syncs from a source that allows two connections](mirror-never-syncs-from-a-source-that-allows-two-connections.md) | fixed |
 | [A missed mirror never offers a version that the recovery kept in part](missed-mirror-never-offers-a-half-spread-version.md) | fixed |
 | [A missed mirror never offers a number that the recovered log had](missed-mirror-never-offers-a-number-that-the-log-had.md) | fixed |
@@ -1169,13 +1177,14 @@ Those that had no page above.
 | [A narrow key's symlink bans names outside its prefix](narrow-keys-symlink-bans-names-outside-its-prefix.md) | fixed |
 | [A new conda gets the last command's version](new-conda-gets-the-last-commands-version.md) | fixed |
 | [A new folder isn't found while the mirrors are behind](new-folder-is-not-found-while-mirrors-are-behind.md) | fixed |
+| [A mirror whose lanes are new reads a version twice](new-lanes-bring-a-version-twice.md) | fixed |
 | [Before the first publish, a redirector said that no source was answering](new-redirector-says-no-source-answers.md) | fixed |
 | [An odd conda index stops all large indexes](odd-conda-index-stops-all-large-indexes.md) | fixed |
 | [Revisions that old nodes acknowledged never come back](old-nodes-revisions-never-come-back.md) | partly fixed (not before an old node is heard) |
 | [An old origin refuses every new suite](old-origin-refuses-every-new-suite.md) | fixed |
 | [An old origin's checkpoint passes a cache's size](old-origins-checkpoint-passes-a-caches-size.md) | fixed |
 | [One --allow-missing excuses every later index](one-allow-missing-excuses-later-indexes.md) | fixed |
-| [One apt update names two versions](one-apt-update-names-two-versions.md) | fixed for apt with no proxy; open for other clients |
+| [One apt update names two versions](one-apt-update-names-two-versions.md) | fixed; [parallel clients](parallel-update-names-two-versions.md) have a remainder |
 | [One command under sudo empties the admin's notes](one-command-under-sudo-empties-the-admins-notes.md) | fixed |
 | [One key's index holds another key's file](one-keys-index-holds-anothers-file.md) | open |
 | [A one-node origin's old disk gives nothing back](one-node-origins-old-disk-gives-nothing-back.md) | fixed |
@@ -1185,6 +1194,7 @@ Those that had no page above.
 | [A package that contradicts its SHA-512 lands](package-that-contradicts-its-sha512-lands.md) | fixed |
 | [The packaged nginx gives a taken-down package](packaged-nginx-gives-a-taken-down-package.md) | fixed |
 | [The packaged nginx mixes a slow update](packaged-nginx-mixes-a-slow-update.md) | fixed |
+| [A pacman database in a rare compression is unread](pacman-database-in-a-rare-compression-is-unread.md) | fixed, but for lrzip |
 | [pacman gets a stale mirror's signature](pacman-gets-a-stale-mirrors-signature.md) | fixed |
 | [A path with variables pins a version that lacks it](pacman-path-with-variables-pins-a-version-without-it.md) | fixed |
 | [pacman's service forgets a database that it gave](pacman-service-forgets-a-database-that-it-gave.md) | fixed |
@@ -1194,18 +1204,20 @@ Those that had no page above.
 | [pacman's update is mixed when a redirector dies](pacman-update-is-mixed-when-a-redirector-dies.md) | fixed |
 | [pacman's third try mixes in a lost version](pacmans-third-try-mixes-in-a-lost-version.md) | fixed |
 | [A padded pacman database is refused](padded-pacman-database-is-refused.md) | fixed |
+| [A parallel update names two versions](parallel-update-names-two-versions.md) | open |
 | [A passing read error loses a missed version](passing-read-error-loses-a-missed-version.md) | fixed |
 | [A chain of patches fills a mirror's disk](patch-chain-fills-a-mirrors-disk.md) | fixed |
 | [A chain of patches with a gap is fetched in vain](patch-chain-with-a-gap-is-fetched-in-vain.md) | fixed |
 | [A pattern freezes a later conda channel](pattern-freezes-a-later-conda-channel.md) | fixed |
 | [A peer that couldn't reach the version gave no index, and passed its health check](peer-without-the-origin-gives-503-and-passes-healthz.md) | fixed |
 | [A poller of fewer repositories stays stale](poller-of-fewer-repositories-stays-stale.md) | fixed |
-| [A poller stays stale while redirectors are of two releases](poller-stays-stale-while-redirectors-are-of-two-releases.md) | open; it ends with the upgrade |
+| [A poller stays stale while redirectors are of two releases](poller-stays-stale-while-redirectors-are-of-two-releases.md) | open; it ends after 30 minutes, or with the upgrade |
 | [A poller that is out of step is mixed at every version](poller-that-is-out-of-step-is-mixed-at-every-version.md) | fixed; its mirror image is a limit |
 | [A poller that is out of step stays stale](poller-that-is-out-of-step-stays-stale.md) | fixed |
 | [A power cut at a lone redirector mixes an update](power-cut-at-a-lone-redirector-mixes-an-update.md) | fixed |
 | [A prepared landing passes an index that a fix broke](prepared-landing-passes-an-index-that-a-fix-broke.md) | fixed |
 | [A publish with a long check never lands](publish-with-a-long-check-never-lands.md) | fixed |
+| [Pushes that queue leave a mirror far behind](pushes-that-queue-leave-a-mirror-far-behind.md) | fixed |
 | [A quoted `SLIPWAY_PATH` made the redirector give 404 for everything](quoted-path-variable-gives-404.md) | fixed |
 | [`recover` never watches a one-node origin](recover-never-watches-a-one-node-origin.md) | fixed |
 | [`recover` publishes a change that was refused](recover-publishes-a-change-that-was-refused.md) | fixed |
@@ -1224,7 +1236,7 @@ Those that had no page above.
 | [A repeated takedown erases a mended file](repeated-takedown-erases-a-mended-file.md) | fixed |
 | [`repo-add` after a revert is refused](repo-add-after-a-revert-is-refused.md) | fixed |
 | [A rerun with one other file name undoes a revert](rerun-with-one-other-file-name-undoes-a-revert.md) | fixed |
-| [A rerun with other paths and bytes replaces a reverted file](rerun-with-other-paths-and-bytes-replaces-a-reverted-file.md) | open |
+| [A rerun with other paths and bytes replaces a reverted file](rerun-with-other-paths-and-bytes-replaces-a-reverted-file.md) | fixed |
 | [Restaging with `--check` blames another publish](restaging-with-check-blames-another-publish.md) | fixed |
 | [A restart forgets the stopped mirrors, and stops publishing](restart-forgets-stopped-mirrors-and-stops-publishing.md) | fixed |
 | [Restarted with the origin down, a redirector lost the deleted packages](restart-with-origin-down-loses-deleted-packages.md) | fixed |
@@ -1232,6 +1244,7 @@ Those that had no page above.
 | [A restarted redirector gave 503 for deleted packages, for minutes](restarted-redirector-refuses-deleted-packages.md) | fixed |
 | [A resting mirror serves a thief's version](resting-mirror-serves-a-thiefs-version.md) | fixed |
 | [A resume of a write-once file got 412 just after a cut](resume-of-a-write-once-file-is-refused.md) | fixed |
+| [A version's retention runs while `/latest` still names it](retention-runs-while-latest-names-the-version.md) | fixed |
 | [A retried job with its own key undoes a revert](retried-job-with-its-own-key-undoes-a-revert.md) | fixed |
 | [A returned job lands twice under one id](returned-job-lands-twice-under-one-id.md) | fixed |
 | [Returned revisions lost a `stage remove`](returned-revisions-lose-a-stage-remove.md) | fixed |
@@ -1239,11 +1252,12 @@ Those that had no page above.
 | [revert, cp and mv are refused for a package that was taken down](revert-and-mv-are-refused-for-a-taken-down-package.md) | fixed |
 | [`revert --of-id` undoes others' changes after a recovery](revert-of-an-id-undoes-others-after-recover.md) | fixed |
 | [The revert recipe refuses a suite's symlink](revert-recipe-refuses-a-suite-symlink.md) | fixed |
-| [A revert that no server kept is undone by a recovered stage](revert-that-no-server-kept-is-undone-by-a-recovered-stage.md) | open |
+| [A revert that no server kept is undone by a recovered stage](revert-that-no-server-kept-is-undone-by-a-recovered-stage.md) | fixed, for reverts that 0.9.0 has made |
 | [`revoke` succeeds unmirrored when the public URL is down](revoke-succeeds-unmirrored-when-the-public-url-is-down.md) | fixed |
 | [A `revoke` that was run again stayed unconfirmed in the notes](revoke-that-is-run-again-stays-unconfirmed-in-the-notes.md) | fixed |
 | [A revoked key's revision came back from an old node, and landed](revoked-keys-revision-comes-back-from-an-old-node-and-lands.md) | fixed |
 | [Revoking a job's first key drops its rerun](revoking-a-jobs-first-key-drops-its-rerun.md) | fixed |
+| [After a burst, peers that were cut off vouch for a restored disk](rising-watermark-is-hidden-by-a-final-one.md) | fixed |
 | [A rollback after a change of source takes `/latest` back](rollback-after-a-change-of-source-goes-back.md) | fixed |
 | [A rollback is "not modified" at a stale mirror](rollback-is-not-modified-at-a-stale-mirror.md) | fixed |
 | [A rolling archive goes back between redirectors](rolling-archive-goes-back-between-redirectors.md) | fixed |
@@ -1269,17 +1283,19 @@ Those that had no page above.
 | [Stages past the limit stop backups and spreading](stages-past-the-limit-stop-backups-and-spreading.md) | fixed |
 | [A stale rpm database lands](stale-rpm-database-lands.md) | fixed |
 | [A stale list in xz with a filter lands](stale-xz-with-a-filter-lands-and-breaks-apt.md) | fixed |
+| [A leader that is starved of CPU keeps the lead](starved-leader-keeps-the-lead.md) | fixed |
 | [A suite that was deleted before the upgrade goes back](suite-deleted-before-the-upgrade-goes-back.md) | fixed |
 | [A suspended `get` blames the servers](suspended-get-blames-the-servers-and-fails.md) | fixed |
 | [A symlink ahead of its folder rewrites a write-once path](symlink-ahead-of-its-folder-rewrites-a-write-once-path.md) | fixed |
 | [A chain of symlinks stalls other keys' publishes](symlink-chain-stalls-other-keys-publishes.md) | fixed |
-| [A symlink in a folder's place rewrites a write-once path](symlink-in-a-folders-place-rewrites-a-write-once-path.md) | fixed, but for a file that is put behind the link later |
+| [A symlink in a folder's place rewrites a write-once path](symlink-in-a-folders-place-rewrites-a-write-once-path.md) | fixed |
 | [Symlinks above a list pass the origin's memory](symlinks-above-a-list-pass-the-origins-memory.md) | fixed |
 | [`sync_hours` fall back to UTC in silence](sync-hours-fall-back-to-utc-silently.md) | fixed |
 | [A tag makes a returned stage omit a deletion](tag-makes-a-returned-stage-omit-a-deletion.md) | fixed |
 | [A mirror waits long for a tagged version after a passing shortage](tag-waits-long-after-a-passing-shortage.md) | fixed |
 | [Tags are fetched past the monthly limit](tags-are-fetched-past-the-monthly-limit.md) | fixed |
 | [A take-out reads every revision](take-out-reads-every-revision.md) | open |
+| [A takedown's rerun fails once its version has expired](takedown-rerun-fails-once-its-version-expires.md) | fixed (never released) |
 | [A takedown that is run again erases a mended file that was staged anew](takedown-run-again-erases-a-restaged-mended-file.md) | fixed |
 | [`takedown` succeeds while a redirector gives the file](takedown-succeeds-while-a-redirector-gives-the-file.md) | fixed |
 | [A takedown that came back has no warrant](takedown-that-came-back-has-no-warrant.md) | fixed |
@@ -1287,7 +1303,7 @@ Those that had no page above.
 | [A takedown waits two days after a first copy](takedown-waits-two-days-after-a-first-copy.md) | fixed |
 | [A takedown with a key from a variable is lost](takedown-with-a-key-from-a-variable-is-lost.md) | fixed |
 | [A tree with many suites can't be imported](tree-with-many-suites-cant-be-imported.md) | fixed |
-| [After a recovery, apt without the archive's key keeps a lost index, and exits 0](trusting-apt-keeps-a-lost-index.md) | open |
+| [After a recovery, apt without the archive's key keeps a lost index, and exits 0](trusting-apt-keeps-a-lost-index.md) | fixed for a suite that has `Release.gpg`; open for one with `InRelease` alone |
 | [Two refreshes at pacman's service mix](two-refreshes-at-the-pacman-service-mix.md) | fixed |
 | [Two returned stages bring back a deleted file](two-returned-stages-bring-back-a-deleted-file.md) | fixed |
 | [An unchanged file in a later revision lands a withdrawn copy](unchanged-file-in-a-later-revision-lands-a-withdrawn-copy.md) | fixed |
