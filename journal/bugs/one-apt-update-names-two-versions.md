@@ -11,6 +11,8 @@ State: fixed; [parallel clients](parallel-update-names-two-versions.md) have a r
 **Fix.** By a model. Such a move now waits for a request that seems to begin a command: an entry point that has been asked for since the last one began, and is no retry.
 If only a later repository has changed, the move has to come at that one. The first request then fixes the version to move to, and the answers until then come from it, since it has the same bytes for them. A wrong guess at either can't mix content.
 
+The check of the promises then passed on the same seed, with 202 whole updates.
+
 **Test.** `TestEveryAnswerOfAnUpdateNamesOneVersion`, and the model, which now counts commands that name several versions.
 
 | Of 4,000 commands that poll | Before | After | Stale, before and after |
