@@ -32,7 +32,7 @@ So the first two attempts were no gain, and the first was a loss. Later turns ha
 
 | 600,000 files in 0.7 GB; the limit is about 55 s | Last in `eu`, `us`, `asia`, s | Half of all |
 |---|---|---|
-| 0.8.0 | 139, 157, and none in `asia` when the run was ended soon after | |
+| 0.8.0 | 139, 157, over 190 | |
 | Those changes, and the short pause after a refusal | 104, 160, 160 | 158 |
 | Right ratings, and no goroutine for each object | 96, 116, over 136 | 131 |
 | Four holders | 87, 101, 118 | 101 |
@@ -40,7 +40,7 @@ So the first two attempts were no gain, and the first was a loss. Later turns ha
 | That with six holders | 87, 105, 123 | 98 |
 | That with four, a lead of 32,768 and steps of 2,048 | 99 in `eu`; `asia`'s median was 124, for 107 | 111 |
 
-[The switches](experiments/cold-start/switches.patch) of those runs differ from the product in two ways. It keeps eight holders in a starved region, and has four only once the version is older than a round of check-ins.
+In the last three rows the origin sent 3.3 to 3.5 copies. [The switches](experiments/cold-start/switches.patch) of those runs differ from the product in two ways. It keeps eight holders in a starved region, and has four only once the version is older than a round of check-ins.
 
 ## In the simulator
 
