@@ -37,6 +37,13 @@ With ten mirrors on six busy cores, that build was run beside itself with `--tru
 
 In the first run one mirror took 1.5 to 1.6 s for three publishes, which wasn't traced.
 
+The command above then ran on a whole idle VM, in turns. This build has the other changes of 0.9.0 too.
+
+| Seeds 9301 to 9303 | p50, s | p99, s | CPU a publish, ms: gigabit relay | Leaf |
+|---|---|---|---|---|
+| 0.8.0 | 1.08, 1.01, 1.01 | 1.23, 1.19, 1.20 | 327, 339, 336 | 219, 190, 186 |
+| `1e054a05` | 1.03, 1.01, 1.01 | 1.17, 1.21, 1.17 | 292, 323, 316 | 193, 181, 177 |
+
 **What it costs.** A mirror that loses power in those 0.15 s withholds `/latest` after its reboot until it has that version, as it always did after a cut during the commit. So does one whose push breaks off just then, if it reboots before it has the rest.
 
 **What still waits.** Small changes, and mirrors that aren't pushed to, pay one round trip to two peers or two nodes. So does a push of text, whose files are larger than its bundle. Peers are kept for good, so a mirror that is upgraded keeps its far ones.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The term of the version that `/latest` names doesn't begin. Any that it may have named since the last count begins again. And `/latest` names only a version that is on the disk, since witnesses may know of one whose commit failed.
 
-**Test.** `TestTheRetentionOfWhatLatestNamesBeginsWhenItMovesOn`, seen to fail without the fix. The seed wasn't run again.
+**Test.** `TestTheRetentionOfWhatLatestNamesBeginsWhenItMovesOn`, seen to fail without the fix. The seed then ran once more, with no violation.
 
 **Cost.** A mirror that can reach no witness keeps one version more.
