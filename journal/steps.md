@@ -55,6 +55,7 @@ The Internet fleet with 24 mirrors, on 8 to 12 cores of a quiet machine, in turn
 The pace stays, since it met the target on 200 real mirrors, where [the build without it](experiments/steps/no-pace-for-bytes.patch) has not been run.
 
 In the routine runs the origin also sent 0.3 more copies, each time. A distant node has more lanes than shreds left, so it was no longer stopped. Feeders of a large bundle now always are.
+After that, 14 mirrors on a busy machine had a routine p50 of 1.10, 1.72 and 1.28 s against 1.10, 1.18 and 1.45, on 4.1, 4.7 and 4.1 copies against 4.0, 4.1 and 4.5. Both followed the share of late packets, and the one calm pair was alike.
 
 ## What lost
 

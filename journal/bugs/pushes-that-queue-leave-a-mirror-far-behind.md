@@ -18,5 +18,6 @@ The origin also [paces large bundles](../steps.md) to what 100 Mbit/s carries, s
 **What failed.**
 
 - Telling the feeders to stop the superseded bundle, with the lanes left open. Its bytes were in the sockets already, so the next note came late, and the test's worst lag was 9.7 s, against 3.4 with the lanes closed.
+- Noting a feeder on a push that had ended raced with the reading of its accounts. Only CI ran those tests under the race detector.
 - Opening the lanes once the mirror was under a second behind. It was then still asking, and the case took 4.7 and 5.3 s.
 - The test first failed one run in five under load, which was the product's fault. The next note was behind 0.33 s of the last bundle's parity, and the sync waited only 0.3 s for it. It now waits while shreds keep coming, for up to a second.
