@@ -77,6 +77,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [publisher-speed](publisher-speed.md) | What was serial or wasteful in a small publish, a scan and an import? |
 | | [scans](scans.md) | What do the guards cost a scan? |
 | | [key-search](key-search.md) | How far should a publish search for Slipway's own keys? |
+| | [publish-against-0.8](publish-against-0.8.md) | Did 0.9.0's fixes slow the origin? |
 | | [whole-sets](whole-sets.md) | How does a publish that sends part of a tree avoid signing a broken one? |
 | | [source-trees](source-trees.md) | What do real trees and archives need: exclusions, times, secrets and the guard on deletions? |
 | | [renames](renames.md) | How can a renamed directory cost no bytes for its files, and still get new times? |

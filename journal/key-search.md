@@ -64,3 +64,40 @@ Since 0.7.0 [larger files are searched again](bugs/key-in-a-larger-archive-is-pu
 | Spare what `filename.KindOf` calls a package | Not taken: that is any archive with a number in its name, such as `backup-2027-01-10.tar.xz`, the likeliest mistake of all |
 | **Spare only what a package manager's tools wrote** | Backups, source tarballs and zips are searched in full. A key built into a large package is still published. |
 | A goroutine for each member that outlasts a window | Not built. One goroutine that reads the streams in turn needs no more than decoders that stop at their ends, and the search of windows still covers a member's start after a damaged one. |
+
+## The third try
+
+The aim was to bring a publish back to 0.8.0's time, and lose no key that is found today. **For xz and bzip2 that was missed,** and can't be met while they are searched: 0.8.0 didn't decode them.
+
+A model published the source tarballs of 14 Debian packages, and 12 `.deb` files, to one node. These are the publisher's seconds of CPU in three alternating runs, on three cores of an overloaded machine. Wall times there varied threefold.
+
+| | 0.8.0 | Before | After |
+|---|---|---|---|
+| `.deb`, 170 MB | 1.0 to 1.3 | 1.0 to 1.5 | 1.1 to 1.8 |
+| gzip, 41 MB | 1.5 to 1.8 | 1.7 to 1.8 | 1.7 to 1.9 |
+| zstd, 107 MB | 2.7 to 3.4 | 3.3 to 3.8 | 3.2 to 4.1 |
+| xz, 89 MB | 0.8 to 1.3 | 11.2 to 12.7 | 9.0 to 10.3 |
+| One xz, 7 MB | 0.1 to 0.2 | 0.8 | 0.7 to 0.8 |
+| bzip2, 30 MB | 0.3 to 0.4 | 10.4 to 14.7 | 3.9 to 5.0 |
+
+So packages and gzip had lost nothing, zstd little, and the worst was bzip2, which nobody had timed. RPMs and zips weren't timed.
+
+| Change | Gain |
+|---|---|
+| **Our own bzip2 decoder** | About a third of the CPU is left. Undoing its sort is a walk through 3.6 MB that waits for memory at each byte, so the C program took 10.3 s too. Sixteen walks now run together, and take 0.7 s. |
+| **No xz checksums in the search** | 6% of a profile. A block with a wrong one no longer hides those that follow. |
+| **Windows are searched on other cores** | Takes 11% of a profile off the decoder's goroutine for xz. It wasn't timed alone, and shows in no figure above. |
+
+On 32 cores of a host that was short of CPU, without the 7 MB file, xz took 2.1 to 4.5 s against 0.8.0's 0.4 to 1.4. bzip2 took 4.6 to 8.7 s there, which is no better than the old decoder did elsewhere. That wasn't explained, and wants a quiet machine.
+
+**The limit.** `xz -t` takes 7.5 s for those 89 MB, and our decoder 7.3 to 8. Each bit's odds depend on all that came before, so a block can't be split or skipped, and 22 of the 23 files are one block.
+One such file goes at 10 to 13 MB/s, beside its upload, which hides it on a link of 100 Mbit/s. Several files use a core each.
+
+| Not built | Why |
+|---|---|
+| Decode an xz's blocks side by side | Helps only files from a threaded xz, and takes a block's whole text for each core. It is the next step if those become usual. |
+| Read ahead in the decoder's own goroutine | The budget against bombs would then depend on timing, and so would a verdict. |
+| Remember which contents were clean | The hash is known only after the file has been read. It would most help a whole tree that is sent again by `--tar` or `--base`. |
+| Leave indexes to the origin, which decodes them anyway | It would see a key only after the upload, and not in a stage. |
+
+**Wrong guess:** that both sides search. Only the publisher does.
