@@ -80,7 +80,7 @@ func TestATakedownThatIsRunAgainFinishesThoughItsVersionHasExpired(t *testing.T)
 		}
 		c.Publish(files{"pool/mended": "sound"})
 		c.Publish(files{"pool/other": "4"})
-		time.Sleep(10 * time.Minute)
+		time.Sleep(90 * time.Second)
 		for path, content := range map[control.Path]string{"pool/ordered": "1", "pool/kept": "2"} {
 			if order, err := run(path, nil); err != nil || order.Lifted || order.File != object.Sum([]byte(content)) {
 				t.Errorf("%s gave %+v, and %v", path, order, err)
