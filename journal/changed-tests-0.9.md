@@ -9,3 +9,16 @@ A model that wrote none of these five changes compared each with 0.8.0's test. T
 | `TestAPublishWhoseLeaderPausesAsksItWhileItWaits` | As strict: the same limits, for the change that must still wait. An addition to a stage is no longer timed there. |
 | `TestOneRefreshThroughTheServiceGetsOneVersion` | Stricter about mixing, with two programs and a poller. Looser about freshness, by design: a source that is asked for alone may keep its version for `longestRefresh`, and not for 10 s. That bound is checked from both sides. |
 | `still_public.txt` | Stricter. It wants a second warning, which is true, and names both paths. |
+
+## With the work on speed
+
+The same model read every test that lost or changed a line after `cb1405f5`, but for [its own changes](steady-tests.md#the-hunt-before-090). Those that aren't listed only follow a new signature, gain checks, or were expected to fail and now must pass.
+
+| Test | Verdict |
+|---|---|
+| `TestAMirrorSkipsThePushesThatItsLinkCannotCarry` | New, and **its limit was raised** from 4.5 to 5 s while it was failing. The failures took 6.5 to 6.8 s and had other causes. The worst of 114 runs since is 4.2 s, so the first limit would do. |
+| `TestOnlyAFarPublisherUploadsOverLanes` | Follows the design: a staged upload must now use lanes, where it mustn't. A new test bounds a farm's. |
+| `TestAHolderTakesItsShareFromTheNearestNodesThatPush` | Replaced, as a holder now has lanes at every node. `receive`'s tests check which node sends. |
+| `TestAVisitMovesWhenNobodyCanTell` | Follows the design: the move comes at the next command's first entry point. Its other steps are the same. |
+| `slowConn`, `clientThrough` | A closing record of 24 bytes no longer waits, and idle connections are as in the product. No limit changed. |
+| `TestACacheThatHidesARangeFromTheRedirectorSplicesNothing` | Was expected to fail. It repeats the resume that must succeed until it does, so it wouldn't notice one that is sometimes refused. The check for a splice isn't repeated. |
