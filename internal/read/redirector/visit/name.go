@@ -17,6 +17,8 @@ func (t Trail) isWithinCommand(r Request, quiet time.Duration) bool {
 		return r.Role == Index && t.standsFor(r)
 	case i < 0:
 		return t.HasEntry()
+	case quiet >= Pause && nameOf(r.Path) == t.Rounds.First: // which puts the guess back in step
+		return false
 	default:
 		return t.Reads[i].Awaited || t.Stale <= Patience && t.Rounds.isRetry(r, quiet)
 	}

@@ -109,6 +109,19 @@ func TestAVisitMovesWhenNobodyCanTell(t *testing.T) {
 	c.want(3, c.entry(Pause, "a"))
 }
 
+func TestAPollerThatMissedItsFirstRepositoryOnceHasOneVersion(t *testing.T) {
+	c := newClient(t, false)
+	c.entry(0, "same")
+	c.entry(Moment, "b")
+	c.entry(Pause, "b")
+	for range 3 {
+		c.newest++
+		c.entry(Pause, "same")
+		named := c.Named("same/entry", c.offer())
+		c.want(named, c.entry(Moment, "b"))
+	}
+}
+
 func TestAnIndexThatChangesWithoutItsEntryPointIsFresh(t *testing.T) {
 	c := newClient(t, true)
 	c.entry(0, "same")
