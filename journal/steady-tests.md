@@ -170,6 +170,7 @@ CI refused a commit that had passed it elsewhere, because of [one test of apt](b
 for up to 1.5 s and about a sixth of the time, only two of its 404 tests failed. The frequent flakes were all on the simulated clock or in the heap, and one was the product's fault.
 
 The rest was run with the detector's scheduler and no detector, as above, on one thread or three. Each test got about the same processor time, so a quick one ran 200 times and the slowest once.
+That made about 55,000 runs of about 1,000 tests, new ones and those that sleep or count. Half of the origin's ran fewer than ten times, so a flake of 2% there would probably have been missed.
 
 | Test | Failed | Cause | Now |
 |---|---|---|---|
@@ -203,4 +204,6 @@ The first run in that order took 17.6 minutes and 262 of processor time, on a ma
 | The mirror's package took 480 s, of which one process with six histories took 281. The redirector's took 402 s on one thread. | Each history has a process, and the redirector's tests have four |
 | The 32-bit tests began after seven minutes, behind the linter and the builds | They run beside those |
 
-The model of stages, which we had taken for the longest part, already has a process for each seed. Dividing a seed would change its workload.
+In the next run, again beside other work, `e2e` took 241 s and not 318, and the redirector's package 199 and not 402. The mirror's still took 476, and which of its processes was last wasn't seen.
+
+We had taken the model of stages for the longest part. The last to end was a hand with the model of landings, whose 16 histories shared one thread, and began late. Each seed's four now have a process, and start first. That hasn't been timed.
