@@ -3,7 +3,7 @@
 **The problem.** On 200 real mirrors, 0.8.0 took 582 s to copy 2 million files in 2.2 GB. A link of 100 Mbit/s needs 175 s, and the same mirrors take large files at 11.7 MB/s.
 Whole regions moved together at 4 to 6 MB/s, with their hosts half idle. A model traced that, and made the changes.
 
-The layout is [the full-size one](experiments/full-size), "third": 48 gigabit relays on two cores each, 12 gigabit leaves, and 108 mirrors on 100 Mbit/s, three to a host of three cores.
+The layout is [the full-size one](experiments/full-size), "overload": 48 gigabit relays on two cores each, 12 gigabit leaves, and 108 mirrors on 100 Mbit/s, three to a host of three cores.
 [The trace](experiments/cold-start/add-trace.py) has each job, each source's lanes and each relay's rating, and CPU profiles. **Every row below is one run.** The machines' speeds differ by up to two times, and vary.
 
 ## Five causes
@@ -27,6 +27,7 @@ Large files meet none of this. Their lead is 512 MB, so every share is in the re
 | Before | 1 to 2 for 100 s, and then 4 to 5.5 | 564, 575, 577 |
 | [Lanes apart, the wider lead and the larger steps](experiments/cold-start/wider-lead-alone.patch) | **About 3** | Stopped at 200 s |
 | And patience with holders, and nodes in one order | 2 to 6, as the ratings came and went | Stopped at 300 s, and no further than before |
+| **All the changes** | About 9 | **249, 287, 328** |
 
 So the first two attempts were no gain, and the first was a loss. Later turns had a smaller tree. Each row adds to the last, but for the two at the end.
 

@@ -56,3 +56,77 @@ None of 1,583 client sessions failed.
 - **In the storm machines mostly waited.** Mirrors heard of each version in 0.3 s, and then served one in 550. So the fault is in how they coordinate.
 - **One each second is at the links' limit,** and a mirror that slips once loses the push and falls seconds behind.
 - **In the cold start the links were a third full and the hosts half idle,** and each region moved at one pace.
+
+## What changed
+
+| Change | Entry |
+|---|---|
+| A burst spreads in steps, and a mirror that is behind leaves the push | [Steps](steps.md) |
+| A first copy of small files keeps its links busy | [The cold start](cold-start.md) |
+| Witnesses are told while a push ends, and fewer of them in a burst | [Witnesses](witnesses-in-a-burst.md) |
+| A version takes a mirror less CPU, and the collector far less | [CPU](mirror-cpu.md) |
+| A far leader pushes to every region, and is replaced sooner | [Lanes](lanes-at-every-node.md), [failover](far-failover.md) |
+
+Each has what its parts gain by themselves, mostly on one machine. On real machines only the cold start's were timed apart.
+
+## The second table: `285f507e`
+
+The same machines, 100 minutes later, with a new tree of the same size.
+
+| | Routine: 14, 4 s apart | One each second: 40 | Storm: 2,963, 99 a second | Cold start |
+|---|---|---|---|---|
+| **Took: p50; p99** | **1.33; 1.73** | **1.96; 2.73** | **0.57; 0.94** | **The last: 328** |
+| The limit, and the p99 over it | 1.1; 1.6 times | 1.1; 2.5 times | 0.5; 1.9 times | 175; 1.9 times |
+| Committed and acknowledged | 0.29 | 0.35 | 0.32 | |
+| The mirror has heard of it | 0.37, 0.43, 0.50 | 0.83, 0.87, 1.03 | With its step | |
+| First shred | 0.35, 0.38, 0.40 | 0.84, 0.87, 0.91 | | |
+| Last shred | 1.23, 1.36, 1.53 | 1.74, 1.85, 2.05 | | |
+| Stored | 1.32, 1.48, 1.73 | 1.83, 2.00, 2.26 | | |
+| **A reader is served** | **1.34, 1.50, 1.75** | **2.01, 2.16, 2.48** | **0.57, 0.65, 0.84** | **249, 287, 328** |
+| *A 100 Mbit/s mirror's time up to the 90%* | | | | |
+| Waiting for the origin and the path | 22% | 35% | 1% | |
+| Receiving shreds | 62% | 39% | 0.2% | |
+| Computing: decoding and storing | 6% | 4% | 0 | |
+| Asking, or waiting for the version that ends its step | 1% | 17% | 86%, with the acknowledgement | |
+| On disk; done, and waiting for others | 0.3%; 9% | 0.2%; 5% | 0; 12% | |
+| *Cores up to the 90%: user; kernel; stolen; waiting for the disk; idle* | | | | |
+| Holders' hosts (for the cold start, `asia`'s gigabit ones), % | 14; 38; 8; 0.1; 39 | 15; 44; 9; 0.1; 32 | 12; 24; 2; 0.2; 63 | 27; 32; 5; 0.2; 36 |
+| Hosts of three 100 Mbit/s mirrors, % | 15; 38; 4; 0.2; 43 | 16; 44; 5; 0.3; 35 | 15; 23; 4; 0.5; 58 | 34; 43; 8; 0.1; 15 |
+| Such a host receives, MB/s of 37 | 25 | 30 | 9 | 23 |
+| A relay's open files: median; most | 619; 792 | 606; 796 | 613; 793 | |
+| The origin's copies | 4.5 | 3.6 | 6.2 | 3.2 |
+| *Why the slowest 1% were last* | A slower machine: 75% had lost over 15% of their time | `asia`'s, with versions in the middle of a step | `asia`'s, the same | Mirrors that share a host, whose cores were full |
+
+None of 1,638 client sessions failed. The phases before "served" count only the versions that ended a step.
+
+## The origin in three regions
+
+These ran `74a5370c` on the same mirrors, with 2,000 files, and release day's 500. That had a third of its clients. Each is one run. 0.8.0's had 600 mirrors on other machines, so part of the gain may be the size.
+
+| p99, s | 0.8.0 | Now | Target |
+|---|---|---|---|
+| Quiet: 12 publishes | 2.59 | 1.76 | 2.0 |
+| The leader killed in mid-upload, twice | 3.29, 3.28 | 3.29, 3.35 | 3: **missed** |
+| Frozen, twice | 5.48, 5.43 | 4.06, 3.19 | 3.5: **missed** |
+| Release day's fixes, with servers killed | 5.55 | 3.25 | 3: **missed** |
+| The struck fix is acknowledged | 4.4 | 2.04 | |
+| The origin's copies when quiet | | 5.6 | 5: **missed** |
+
+On release day none of 9,214 sessions of Slipway's own failed, nor of 9,244 stock ones.
+
+TURNS
+## What stands in the way
+
+| | The measurement | What might move it |
+|---|---|---|
+| **A first copy of small files is bound by CPU.** | Hosts of three mirrors were 15% idle, and a thread waited for a core 70% of the time. Gigabit mirrors, which had more cores each, ended by 257 s. | [Serving recent objects from memory](cold-start.md#what-stands-in-the-way) |
+| **10 MB each second waits for its step.** | A mirror hears of it after 0.83 s, against 0.41 before. | A pace that the origin learns from the fleet |
+| **A lost far leader costs an election and a new upload.** | The acknowledgement takes 2.5 to 3.3 s, and the fleet only 0.6 to 0.85 more. | See [failover](far-failover.md). |
+| **600 mirrors on 32 cores are short of CPU.** | [3.1 to 5.3 s](mirror-cpu.md#what-stands-in-the-way), where 0.7.0 has 2.1 to 3.4 | No pushes while a host is short of CPU |
+
+## Our mistakes
+
+- **One cold start is void.** Its files reached the hosts after the plan should have begun, so two steps ran at once.
+- **The first release day had no stock clients.** The script gave the redirectors no secret, which they now need.
+- **The first tables lacked a quarter of the mirrors,** since the loader took a CPU profile for a trace. They were made again.
+- **Two builds for the cold start ran on 2 million files, and neither gained.** A tree of 600,000 showed the same in a third of the time.
