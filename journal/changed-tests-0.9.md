@@ -16,7 +16,7 @@ The same model read every test that lost or changed a line after `cb1405f5`, but
 
 | Test | Verdict |
 |---|---|
-| `TestAMirrorSkipsThePushesThatItsLinkCannotCarry` | New, and **its limit was raised** from 4.5 to 5 s while it was failing. The failures took 6.5 to 6.8 s and had other causes. The worst of 114 runs since is 4.2 s, so the first limit would do. |
+| `TestAMirrorSkipsThePushesThatItsLinkCannotCarry` | New, and **its limit was raised** from 4.5 to 5 s while it was failing. The failures took 6.5 to 6.8 s and had other causes. The first limit is back, and held in 360 runs of 360. |
 | `TestOnlyAFarPublisherUploadsOverLanes` | Follows the design: a staged upload must now use lanes, where it mustn't. A new test bounds a farm's. |
 | `TestAHolderTakesItsShareFromTheNearestNodesThatPush` | Replaced, as a holder now has lanes at every node. `receive`'s tests check which node sends. |
 | `TestAVisitMovesWhenNobodyCanTell` | Follows the design: the move comes at the next command's first entry point. Its other steps are the same. |

@@ -83,7 +83,7 @@ func TestAMirrorSkipsThePushesThatItsLinkCannotCarry(t *testing.T) {
 					time.Sleep(20 * time.Millisecond)
 				}
 				// It finishes the transfer under way and any that is nearly over, and makes one more. Each takes 1.5 s.
-				if took := time.Since(published); took > 5*time.Second {
+				if took := time.Since(published); took > 4500*time.Millisecond {
 					t.Errorf("version %d took %v", version, took)
 				}
 			})
