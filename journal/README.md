@@ -120,6 +120,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [where-the-time-goes](where-the-time-goes.md) | In which phase, and on what, do 600 real mirrors spend a publish? Why are the last ones last? |
 | | [skip-ahead](skip-ahead.md) | Which version should a slow mirror aim for? |
 | | [bursts](bursts.md) | Why did a burst of versions stall the fleet, and how do neighbours agree on a target? |
+| | [overload-at-full-size](overload-at-full-size.md) | Where does the time go in a storm of publishes and in a cold start, before and after 0.9.0's changes? |
 | | [steps](steps.md) | How does the push keep up with 100 publishes a second, or with 10 MB in each? |
 | | [rebooted-mirrors](rebooted-mirrors.md) | What may a mirror offer after a reboot? |
 | | [witnesses-in-a-burst](witnesses-in-a-burst.md) | How are witnesses told with few requests, and no wait? |
