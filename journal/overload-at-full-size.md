@@ -114,19 +114,44 @@ These ran `74a5370c` on the same mirrors, with 2,000 files, and release day's 50
 
 On release day none of 9,214 sessions of Slipway's own failed, nor of 9,244 stock ones.
 
-TURNS
+## In turns with 0.8.0
+
+The same machines, with 2,000 files, and `285f507e`. Each turn began 7 s after a restart of every server.
+
+| p50; p99, s | 0.8.0 | 0.9.0 |
+|---|---|---|
+| 6 routine publishes | 1.35; 1.84. 1.34; 1.78. 1.33; 1.93 | 1.35; 1.60. 1.39; 1.90. 1.29; 1.83 |
+| 30, one each second | 1.43; 4.70. 1.38; 7.03. 1.37; 4.81 | 1.95; **3.16**. 1.97; 2.79. 1.86; 2.69 |
+| A storm of 20 s | 12.5; 29.4. 15.3; 29.1. 8.4; 22.9 | 0.60; 1.19. 0.55; 0.93. 0.53; 0.90 |
+| Its publishes a second | 90 to 98 | 108 to 118 |
+| A relay's most open files in it | 4,244 to 4,878 | 592 to 668 |
+| The origin's copies in it | 11.2 to 11.8 | 5.8 to 6.3 |
+
+0.8.0 did better at one each second than the 12.9 s of an earlier run, which had other machines and 50 publishes.
+
+**With and without the pace for bytes,** 10 MB each second, in turns:
+
+| p50; p99, s | With | [Without](experiments/steps/no-pace-for-bytes.patch) |
+|---|---|---|
+| 2,000 files | The three above | 1.31; 2.42 |
+| 2 million, 11 s after a restart | 1.95; 3.31. 1.94; 3.13 | 1.32; 3.27. 1.32; 3.07 |
+
+So at this load the pace costs the median 0.6 s and buys no tail. It stays because it bounds what the origin pushes when changes come faster than the links carry them, and that load was not run without it.
+It is a close call. A pace of about 11 MB/s might keep both, and is untried.
+
 ## What stands in the way
 
 | | The measurement | What might move it |
 |---|---|---|
 | **A first copy of small files is bound by CPU.** | Hosts of three mirrors were 15% idle, and a thread waited for a core 70% of the time. Gigabit mirrors, which had more cores each, ended by 257 s. | [Serving recent objects from memory](cold-start.md#what-stands-in-the-way) |
-| **10 MB each second waits for its step.** | A mirror hears of it after 0.83 s, against 0.41 before. | A pace that the origin learns from the fleet |
+| **10 MB each second waits for its step.** | A mirror hears of it after 0.83 s, against 0.41 before. The p99 passed 3 s in three runs of six. | A pace that the origin learns from the fleet |
 | **A lost far leader costs an election and a new upload.** | The acknowledgement takes 2.5 to 3.3 s, and the fleet only 0.6 to 0.85 more. | See [failover](far-failover.md). |
 | **600 mirrors on 32 cores are short of CPU.** | [3.1 to 5.3 s](mirror-cpu.md#what-stands-in-the-way), where 0.7.0 has 2.1 to 3.4 | No pushes while a host is short of CPU |
 
 ## Our mistakes
 
 - **One cold start is void.** Its files reached the hosts after the plan should have begun, so two steps ran at once.
+- **The turns' clients outlasted their servers** by 4 s, so 370 of 7,507 sessions failed, with both releases. All of those ended after the script had killed the servers. None mixed versions or went back.
 - **The first release day had no stock clients.** The script gave the redirectors no secret, which they now need.
 - **The first tables lacked a quarter of the mirrors,** since the loader took a CPU profile for a trace. They were made again.
 - **Two builds for the cold start ran on 2 million files, and neither gained.** A tree of 600,000 showed the same in a third of the time.

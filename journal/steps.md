@@ -52,7 +52,7 @@ The Internet fleet with 24 mirrors, on 8 to 12 cores of a quiet machine, in turn
 | Routine, short of CPU | 2.3, 2.0, 1.7 | | 2.9, 2.3, 1.9 |
 
 **The pace for bytes loses in this fleet.** Its regions have one or two gigabit relays each, and we infer that they can't carry even 8 MB/s. A mirror that must skip all the same waits for a step on top of two transfers.
-The pace stays, since it met the target on 200 real mirrors, where [the build without it](experiments/steps/no-pace-for-bytes.patch) has not been run.
+On 200 real mirrors [the two had the same tail](overload-at-full-size.md#in-turns-with-080), and the pace a worse median. It stays for loads that pass the links' rate.
 
 In the routine runs the origin also sent 0.3 more copies, each time. A distant node has more lanes than shreds left, so it was no longer stopped. Feeders of a large bundle now always are.
 After that, 14 mirrors on a busy machine had a routine p50 of 1.10, 1.72 and 1.28 s against 1.10, 1.18 and 1.45, on 4.1, 4.7 and 4.1 copies against 4.0, 4.1 and 4.5. Both followed the share of late packets, and the one calm pair was alike.

@@ -1227,6 +1227,7 @@ Those that had no page above.
 | [A recovery that misses a rotation strands readers](recovery-that-misses-a-rotation-strands-readers.md) | partly fixed (not with an outdated `root.key.lists`) |
 | [The redirector expired packages by its own clock](redirector-expires-a-package-during-an-outage.md) | fixed |
 | [The redirector gave 404 for two URLs that it names](redirector-gives-404-for-its-own-advice.md) | fixed |
+| [The redirector gives curl 410 for a retained package](redirector-gives-410-for-a-retained-package.md) | open |
 | [A retained package gave 404 after nine changes of any symlink](redirector-loses-a-package-after-nine-relinks.md) | fixed |
 | [A redirector that can't reach itself needs every peer](redirector-that-cant-reach-itself-needs-every-peer.md) | fixed |
 | [Redirectors with the manual's peers can't be upgraded in turn](redirectors-with-the-manuals-peers-cant-be-upgraded-in-turn.md) | fixed, with a step in the upgrade |
