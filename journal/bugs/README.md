@@ -1176,6 +1176,7 @@ Those that had no page above.
 | [A name that was deleted before its pattern splices a download](name-deleted-before-the-pattern-is-reused-and-splices.md) | fixed |
 | [A narrow key's symlink bans names outside its prefix](narrow-keys-symlink-bans-names-outside-its-prefix.md) | fixed |
 | [A new conda gets the last command's version](new-conda-gets-the-last-commands-version.md) | fixed |
+| [A working copy's new deletion is taken for a reverted one](new-deletion-is-taken-for-a-reverted-one.md) | open; it has no test of its own yet |
 | [A new folder isn't found while the mirrors are behind](new-folder-is-not-found-while-mirrors-are-behind.md) | fixed |
 | [A mirror whose lanes are new reads a version twice](new-lanes-bring-a-version-twice.md) | fixed |
 | [Before the first publish, a redirector said that no source was answering](new-redirector-says-no-source-answers.md) | fixed |
