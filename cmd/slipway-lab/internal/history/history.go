@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -120,6 +121,11 @@ type Publish struct {
 // Decided reports whether the attempt got a verdict, so that no retry follows.
 func (p Publish) Decided() bool {
 	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted
+}
+
+// TakenForRerun reports whether the attempt was refused for repeating a version that was reverted.
+func (p Publish) TakenForRerun() bool {
+	return p.Outcome == Other && strings.Contains(p.Error, "this key published these very changes")
 }
 
 // Ask is how a read chose its version.

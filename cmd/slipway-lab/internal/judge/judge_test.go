@@ -90,8 +90,19 @@ func TestJudge(t *testing.T) {
 		s.land("lab/5.1")
 		s.publish(at(3.5, 3.6), "lab/4.2", ok, 4, files{"b": "b1"}, files{"b": ""})
 	}
+	revertDeletion := func(s *story) {
+		s.publish(at(3.1, 3.2), "lab/4.1", ok, 4, nil, nil).Revert = 3
+		s.land("lab/4.1")
+	}
+	takeForRerun := func(s *story, when float64, tag, path string) {
+		s.publish(at(when, when+0.05), tag, history.Other, 0, nil, files{path: ""}).Error = "this key published these very changes"
+	}
 	tests := []forgery{
 		{"sound", "", func(*story) {}},
+		{"a reverted change is refused", "", func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/5.1", "b") }},
+		{"another change is taken for it", judge.ClearErrors, func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/5.1", "a") }},
+		{"it is refused before its revert", judge.ClearErrors, func(s *story) { revertDeletion(s); takeForRerun(s, 3, "lab/5.1", "b") }},
+		{"its own retry is refused", judge.ClearErrors, func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/3.3", "b") }},
 		{"someone else's version", "", func(s *story) { s.land("other"); s.read(3, "c", newest, 4, ok, files{"a": "a2"}) }},
 		{"acknowledged and lost", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"c": "c4"}) }},
 		{"lost, and only its publisher has the root", judge.Saved, func(s *story) {

@@ -116,6 +116,9 @@ func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, arg
 		if a.needsID(ctx, tried.Error) {
 			args = slices.Concat(args, []string{"--id", p.Change})
 		}
+		if tried.TakenForRerun() { // changes recur, and this one is meant; the judge checks the refusal
+			args = slices.Concat(args, []string{"--allow-undo"})
+		}
 	}
 }
 
