@@ -25,11 +25,11 @@ import (
 const (
 	// stickFor is how long a client's packages go to one mirror, so that it needs one connection.
 	stickFor = time.Hour
-	// checkpointWait is how long a resume waits for its version's checkpoint, which a peer's floor may have overtaken.
+	// checkpointWait is how long a request waits for its version's checkpoint, which a peer's floor may have overtaken.
 	checkpointWait = 3 * time.Second
 )
 
-var errOldCheckpoint = errors.New("the checkpoint that shows whether this file may be resumed has yet to arrive")
+var errOldCheckpoint = errors.New("the checkpoint that shows whether this file is write-once has yet to arrive")
 
 // revalidate keeps an index out of caches. With no-cache alone, micromamba keeps its old one.
 var revalidate = []string{"no-cache, max-age=0"}
@@ -100,42 +100,47 @@ func (d *deliverer) deliver(r *request, from source) error {
 
 // isLasting reports whether a request's URL never gives other bytes. If that can't be shown now, it doesn't.
 func (d *deliverer) isLasting(r *request, from source) bool {
-	lasting, _ := d.proveLasting(r, from)
+	lasting, _ := d.proveLasting(r, from, from.root.Version)
 	return lasting
 }
 
-// proveLasting is isLasting with an error for what can't be told now.
-func (d *deliverer) proveLasting(r *request, from source) (bool, error) {
+// proveLasting is isLasting with an error for what can't be told now. It goes by the patterns that bind a version, which is the source's or a later one.
+func (d *deliverer) proveLasting(r *request, from source, version uint64) (bool, error) {
 	if from.pinned || r.kind == filename.HashedIndex {
 		return true, nil
 	}
 	signed := d.server.Board.State().Checkpoint
-	if signed.Signed().Version < from.root.Version {
+	if signed.Signed().Version < version {
 		return false, errOldCheckpoint
 	}
 	patterns := d.patterns.Load()
-	if patterns == nil || patterns.checkpoint != signed || patterns.version != from.root.Version {
-		patterns = &compiled{checkpoint: signed, version: from.root.Version}
-		patterns.Patterns, _ = writeonce.InForce(signed.Immutable(), from.root.Version) // the origin has checked them
+	if patterns == nil || patterns.checkpoint != signed || patterns.version != version {
+		patterns = &compiled{checkpoint: signed, version: version}
+		patterns.Patterns, _ = writeonce.InForce(signed.Immutable(), version) // the origin has checked them
 		d.patterns.Store(patterns)
 	}
 	return patterns.Holds(r.Context(), d.server.Tree(from.root), signed, r.path)
 }
 
-// checkResume refuses a blind resume that could mix two files. If that can't be told now, the client should try again.
-func (d *deliverer) checkResume(r *request, from source) error {
-	lasting, err := d.proveLasting(r, from)
+// awaitLasting is proveLasting that waits a little for the checkpoint. After an error the client should try again.
+func (d *deliverer) awaitLasting(r *request, from source, version uint64) (bool, error) {
+	lasting, err := d.proveLasting(r, from, version)
 	if errors.Is(err, errOldCheckpoint) {
 		ctx, cancel := context.WithTimeout(r.Context(), checkpointWait)
 		defer cancel()
-		_, _ = d.server.Board.Wait(ctx, func(s *bulletin.State) bool { return s.Checkpoint.Signed().Version >= from.root.Version }) // the next try tells
-		lasting, err = d.proveLasting(r, from)
+		_, _ = d.server.Board.Wait(ctx, func(s *bulletin.State) bool { return s.Checkpoint.Signed().Version >= version }) // the next try tells
+		lasting, err = d.proveLasting(r, from, version)
 	}
 	if err != nil {
-		return serve.Unavailable(err)
+		return false, serve.Unavailable(err)
 	}
-	if lasting {
-		return nil
+	return lasting, nil
+}
+
+// checkResume refuses a blind resume that could mix two files.
+func (d *deliverer) checkResume(r *request, from source) error {
+	if lasting, err := d.awaitLasting(r, from, from.root.Version); lasting || err != nil {
+		return err
 	}
 	status := http.StatusPreconditionFailed
 	if r.isWget2() {

@@ -1,36 +1,46 @@
 package redirector
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-func TestKnownAWriteOncePackageOutlastsTheVisitThatReadAListOfHashes(t *testing.T) {
-	var fault error
+// loseTheListOfHashes has curl read one, and then expires that version. app_3.deb has been deleted since, and is retained.
+func (s *site) loseTheListOfHashes() {
+	s.Retention = 10 * time.Second
+	s.Publish(testrepo.Files{"iso/SHA256SUMS": "hashes", "tool-2.x.tar.gz": "old"}, s.a, s.b)
+	s.start()
+	s.wantBody("hashes", "/iso/SHA256SUMS")
+	s.release(s.a, s.b)
+	s.release(s.a, s.b)
+	s.replace("new", "tool-2.x.tar.gz")
+	for _, server := range s.servers() {
+		server.Expire(2)
+	}
+}
+
+func TestAWriteOncePackageOutlastsTheVisitThatReadAListOfHashes(t *testing.T) {
 	simulate(t, func(s *site) {
-		withHashes, without := []string{"User-Agent", "curl/8.1"}, []string{"User-Agent", "curl/8.2"}
-		s.Retention = 10 * time.Second
-		s.Publish(testrepo.Files{"iso/SHA256SUMS": "hashes"}, s.a, s.b)
-		s.start()
-		s.wantBody("hashes", "/iso/SHA256SUMS", withHashes...)
-		s.wantStatus(http.StatusFound, "/iso/x.iso", without...)
-		s.release(s.a, s.b)
-		s.release(s.a, s.b) // which deletes app_3.deb
+		s.loseTheListOfHashes()
 		s.ShowImmutable("*.deb")
-		for _, server := range []*testrepo.Server{s.a, s.b, s.Origin} {
-			server.Expire(2)
-		}
 		settle()
-		s.wantStatus(http.StatusFound, "/pool/app_3.deb", without...)
-		s.wantStatus(http.StatusFound, "/pool/app_4.deb", withHashes...)
-		if got := s.get("/pool/app_3.deb", withHashes...); got.status != http.StatusFound {
-			fault = fmt.Errorf("it gives %d, %q", got.status, got.body)
-		}
+		s.wantStatus(http.StatusFound, "/pool/app_4.deb")
+		s.wantStatus(http.StatusFound, "/pool/app_3.deb")
+		s.wantStatus(http.StatusGone, "/tool-2.x.tar.gz")
+		s.wantStatus(http.StatusGone, "/pool/app_2.deb")
 	})
-	testbug.Known(t, "redirector-gives-410-for-a-retained-package", fault)
+}
+
+func TestAPackageIsNotCalledGoneWhileTheCheckpointIsBehind(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.loseTheListOfHashes()
+		settle()
+		s.wantStatus(http.StatusServiceUnavailable, "/pool/app_4.deb")
+		s.ShowImmutable("*.deb")
+		settle()
+		s.wantStatus(http.StatusFound, "/pool/app_4.deb")
+	})
 }

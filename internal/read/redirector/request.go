@@ -139,6 +139,10 @@ func (r *request) keepsShards() bool {
 	return path.Base(r.path) == "repodata_shards.msgpack.zst" && r.client == packageManager && strings.Contains(strings.SplitN(r.UserAgent(), "/", 2)[0], "mamba")
 }
 
+func (r *request) isPackage() bool {
+	return r.kind == filename.Package || r.kind == filename.PackageSignature
+}
+
 // isDownload reports whether the file is one that a mirror may give.
 func (r *request) isDownload() bool { return r.kind == filename.Package || r.kind == filename.Other }
 

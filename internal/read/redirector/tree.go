@@ -59,8 +59,7 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	if _, err := t.offer.await(ctx); err != nil {
 		return err
 	}
-	isPackage := r.kind == filename.Package || r.kind == filename.PackageSignature
-	inVisit := r.kind != filename.HashedIndex && (!isPackage || !t.knowsItsBytes(r))
+	inVisit := r.kind != filename.HashedIndex && (!r.isPackage() || !t.knowsItsBytes(r))
 	if inVisit || r.client != packageManager {
 		t.offer.take()
 	}
@@ -71,7 +70,7 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	switch {
 	case err != nil:
 		return err
-	case isPackage:
+	case r.isPackage():
 		return t.files.deliver(r, from)
 	}
 	t.noteSent(r, true)
@@ -89,6 +88,21 @@ func (t *treeHandler) knowsItsBytes(r *request) bool {
 	}
 	from, err := t.findIn(r.Context(), t.offer.version(), r)
 	return err == nil && from.entry.Kind == manifest.File && t.files.isLasting(r, from)
+}
+
+// findWriteOnce finds a package for a visit whose version is gone. One that is write-once fits whatever that has read,
+// though [treeHandler.knowsItsBytes] may not have known: it reads only the version on offer, and waits for nothing.
+func (t *treeHandler) findWriteOnce(r *request) (source, error) {
+	from, err := t.findVersioned(r.Context(), r)
+	if err != nil {
+		return from, err
+	}
+	if from.entry.Kind == manifest.File {
+		if lasting, err := t.files.awaitLasting(r, from, max(from.root.Version, t.offer.version())); lasting || err != nil {
+			return from, err
+		}
+	}
+	return source{}, errVisitGone
 }
 
 func (t *treeHandler) findIn(ctx context.Context, version uint64, r *request) (from source, err error) {

@@ -41,6 +41,9 @@ func (t *treeHandler) readInVisit(r *request) error {
 	}
 	asked = connection.Place(asked)
 	from, err := t.findInVisit(r, asked, connection)
+	if errors.Is(err, errVisitGone) && r.isPackage() {
+		from, err = t.findWriteOnce(r)
+	}
 	if err == nil {
 		err = r.CheckLostRelease(from.root, r.path)
 	}

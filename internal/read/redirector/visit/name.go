@@ -9,18 +9,23 @@ import (
 // to begin. Where one does is a guess. A wrong one can cost a command its one name, or keep it a version behind, but mixes nothing.
 
 // isWithinCommand reports whether a request that follows a silence seems to belong to the same command as the one before it.
-func (t Trail) isWithinCommand(r Request, quiet time.Duration) bool {
-	switch i := t.find(r.Path); {
+func (v Visit) isWithinCommand(r Request, offer Offer, quiet time.Duration) bool {
+	switch i := v.find(r.Path); {
 	case r.Continues:
 		return true
 	case r.Role != Entry:
-		return r.Role == Index && t.standsFor(r)
+		return r.Role == Index && v.standsFor(r)
 	case i < 0:
-		return t.HasEntry()
-	case quiet >= Pause && nameOf(r.Path) == t.Rounds.First: // which puts the guess back in step
+		return v.HasEntry()
+	case r.Looks: // as one does whose client gave up on a frozen redirector
+		return true
+	case quiet >= Pause && nameOf(r.Path) == v.Rounds.First: // which puts the guess back in step
 		return false
+	case v.Reads[i].Awaited, v.Stale <= Patience && (v.Rounds.isRetry(r, quiet) || slices.Contains(v.Owed, r.Path)):
+		return true
 	default:
-		return t.Reads[i].Awaited || t.Stale <= Patience && t.Rounds.isRetry(r, quiet)
+		// An answer can fail with nobody left to say so. To take this for its retry costs nothing while the file is the same.
+		return v.Rounds.mayBeRetry(r) && !offer.isNewer(r.Path, v.Version)
 	}
 }
 
@@ -33,7 +38,8 @@ func (v *Visit) beginCommand(r Request, changed []string, newest uint64, quiet t
 		!slices.ContainsFunc(others, func(read Read) bool { return read.Role != Entry }) {
 		v.Next = newest
 	}
-	if quiet >= Moment {
+	// Late news of an earlier answer may have ended the silence.
+	if quiet >= Moment || nameOf(r.Path) == v.Rounds.First && !v.Rounds.Together {
 		for i, read := range v.Reads {
 			v.Reads[i].Awaited = read.Role == Entry
 		}

@@ -74,8 +74,8 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 		seen = max(seen, turn.Company)
 	}
 	inTurn = seen == alone || seen == unseen && !r.Overlaps
-	// A client that never overlaps its requests needs only one round, if that had no pause.
-	if name == o.First && inTurn && !r.Overlaps && quiet >= Pause && isUnbroken(round) {
+	// A client that never overlaps its requests needs only one round, if that stood apart and had no pause.
+	if name == o.First && inTurn && !r.Overlaps && quiet >= Pause && isUnbroken(round) && (len(round) == len(o.Turns) || round[0].Gap >= Moment) {
 		return true, true
 	}
 	needed := otherRounds
@@ -159,6 +159,12 @@ func (o *Rounds) add(r Request, quiet time.Duration, seen company) {
 func (o Rounds) isRetry(r Request, quiet time.Duration) bool {
 	last := o.since(nameOf(r.Path), 1)
 	return len(last) == 1 && (quiet < Moment || last[0].Failed)
+}
+
+// mayBeRetry reports whether a request repeats the last turn, which isn't the first of a round, and has not come more often than clients try.
+func (o Rounds) mayBeRetry(r Request) bool {
+	name := nameOf(r.Path)
+	return name != o.First && !o.Together && len(o.since(name, 1)) == 1 && len(o.since(name, loneRounds)) != loneRounds
 }
 
 func (o *Rounds) noteFailure() {

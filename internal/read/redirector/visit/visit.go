@@ -71,7 +71,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	if !v.Lasts(now) {
 		v = Visit{Version: max(offer.Version, v.Version), Last: now}
 	}
-	newest, within := offer.Version, v.isWithinCommand(r, now.Sub(v.Last))
+	newest, within := offer.Version, v.isWithinCommand(r, offer, now.Sub(v.Last))
 	// mayRename says that the command may get the offer's version, though its earlier answers have named one.
 	mayRename := !within || v.Next > v.Version
 	if within && mayRename {

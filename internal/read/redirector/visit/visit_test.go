@@ -305,3 +305,14 @@ func TestKnownACommandThatLooksLikeAPollIsMixed(t *testing.T) {
 	}
 	testbug.Known(t, "command-that-looks-like-a-poll-is-mixed", fault)
 }
+
+// The visit began with "b" alone, so "a b", "a" and a stall look like a round and its rest, but for the gap before that round.
+func TestARoundThatFollowedAnotherRequestAtOnceIsNoCommand(t *testing.T) {
+	c := newClient(t, false)
+	c.entry(0, "b")
+	c.entry(Pause, "a")
+	c.entry(0, "b")
+	first := c.entry(Moment/2, "a")
+	c.newest++
+	c.want(first, c.entry(5*second, "b"))
+}
