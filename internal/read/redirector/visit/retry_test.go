@@ -53,6 +53,7 @@ func TestAnUpdateThatRetriesNamesOneVersion(t *testing.T) {
 		switch f {
 		case answered:
 			return
+		case unheard, unanswered, comesLate:
 		case owed, cut, endsLate:
 			v = v.Sending(r.Path, now)
 		}
