@@ -60,6 +60,7 @@ func newFaultsCommand() *cobra.Command {
 	flags.BoolVar(&o.Afar, "afar", false, "with --far, run the commands in one of those regions")
 	flags.IntVar(&o.Farm, "farm", 0, "add this many `builders` that publish at the same moments, and strike leaders while they commit")
 	flags.BoolVar(&o.Stages, "stages", false, "add users of stages, tags, cp and mv, and strike leaders while a stage lands")
+	flags.BoolVar(&o.Archive, "archive", false, "add an apt repository with write-once packages, jobs' keys and three redirectors")
 	flags.BoolVar(&o.Uploads, "uploads", false, "kill or freeze the leader or a follower during large publishes")
 	flags.BoolVar(&o.keep, "keep", false, "keep those of runs that pass, too")
 	flags.BoolVar(&o.child, "child", false, "record one run")
@@ -79,14 +80,14 @@ func newFaultsCommand() *cobra.Command {
 		if len(o.drills) == 0 {
 			o.drills = []string{""}
 		}
-		if o.Stages && o.UpgradeFrom != "" {
-			return errors.New("--stages can't be used with --upgrade-from")
+		if (o.Stages || o.Archive) && o.UpgradeFrom != "" {
+			return errors.New("--stages and --archive can't be used with --upgrade-from")
 		}
 		if o.Afar && !o.Far {
 			return errors.New("--afar needs --far")
 		}
-		if (o.Farm > 0 || o.Uploads) && o.drills[0] != "" {
-			return errors.New("--farm and --uploads can't be used with --drill")
+		if (o.Farm > 0 || o.Uploads || o.Archive) && o.drills[0] != "" {
+			return errors.New("--farm, --uploads and --archive can't be used with --drill")
 		}
 		if o.Binary, err = findProgram(o.Binary); err != nil {
 			return err
@@ -179,7 +180,7 @@ func runOne(ctx context.Context, o chaos.Options) (*history.History, error) {
 	child := process.Command{Path: self, Env: []string{"GOMAXPROCS=4", "TMPDIR=" + os.TempDir()},
 		Args: []string{"faults", "--child", "--binary", o.Binary, "--seed", fmt.Sprint(o.Seed), "--for", o.Length.String(), "--drill", o.Drill,
 			"--upgrade-from", o.UpgradeFrom, "--out", o.Out, fmt.Sprint("--far=", o.Far), fmt.Sprint("--afar=", o.Afar), "--farm", fmt.Sprint(o.Farm), fmt.Sprint("--stages=", o.Stages),
-			fmt.Sprint("--uploads=", o.Uploads)}}
+			fmt.Sprint("--uploads=", o.Uploads), fmt.Sprint("--archive=", o.Archive)}}
 	if _, err := child.Output(ctx); err != nil {
 		return nil, err
 	}

@@ -107,6 +107,7 @@ func TestCommands(t *testing.T) {
 		faults("--seed 1 --runs 2 --for 12s")
 		faults("--drill survivors,backup,backup-expired --parallel 2")
 		faults("--stages --seed 3 --for 8s")
+		faults("--archive --seed 5 --for 8s")
 		faults("--stages --drill backup-folder")
 	})
 

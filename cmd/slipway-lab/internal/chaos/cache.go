@@ -27,10 +27,15 @@ func (r *run) startCache(ctx context.Context) (finish func()) {
 		beside.Wait()
 		r.load.AuditCache(ctx, n.URL)
 		l.awaitErasure(n)
-		r.stop(n)
-		if log, _ := os.ReadFile(n.Log); n.Crashes() > 0 || bytes.Contains(log, []byte("panic")) {
-			r.recorder.Incident("the cache ended by itself or panicked: see its log")
-		}
+		r.stopReader(n)
+	}
+}
+
+// stopReader stops a cache or a redirector, which must not have crashed.
+func (r *run) stopReader(n *node) {
+	r.stop(n)
+	if log, _ := os.ReadFile(n.Log); n.Crashes() > 0 || bytes.Contains(log, []byte("panic")) {
+		r.recorder.Incident("%s ended by itself or panicked: see its log", n.Name)
 	}
 }
 

@@ -52,6 +52,8 @@ type Options struct {
 	Afar   bool   // with Far, the commands run in the last of those, and not beside all
 	Farm   int    // builders that publish at the same moments, beside the usual publishers
 	Stages bool   // others use stages, tags, cp and mv
+	// Archive adds an apt repository with its guards, and three redirectors.
+	Archive bool
 	// Uploads has most of the origin's faults fall inside a large publish.
 	Uploads bool
 	// UpgradeFrom, if set, is the release that everyone starts on. The faults begin once they have been upgraded.
@@ -115,7 +117,7 @@ func Run(ctx context.Context, hub *network.Hub, o Options) (err error) {
 		users.Place = r.usersHost.Do
 	}
 	users.State = filepath.Join(o.Scratch, "users")
-	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned, Farm: o.Farm, Stages: o.Stages}
+	load := workload.Options{CLI: users, Recorder: r.recorder, Settle: settle, OldBinary: o.UpgradeFrom, Unpinned: r.unpinned, Farm: o.Farm, Stages: o.Stages, Archive: o.Archive}
 	if script != nil {
 		return r.runDrill(ctx, load, script)
 	}
@@ -151,6 +153,7 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 
 	finishCache := r.startCache(ctx)
 	finishExport := r.startExport(ctx)
+	finishRedirectors := r.startRedirectors(ctx)
 	var lanes sync.WaitGroup
 	lanes.Go(func() { r.lane(ctx, "origin").breakOrigin() })
 	lanes.Go(func() { r.lane(ctx, "admin").rotateKeys() })
@@ -168,6 +171,7 @@ func (r *run) runFaults(ctx context.Context, load workload.Options) (err error) 
 	r.load.Finish(ctx, urls(servers))
 	finishCache()
 	finishExport()
+	finishRedirectors()
 	if r.Stages {
 		r.lane(ctx, "backup").checkBackup()
 	}

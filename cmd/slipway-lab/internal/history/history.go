@@ -86,6 +86,7 @@ const (
 	Unknown     Outcome = "unknown"     // 8
 	TakenDown   Outcome = "taken down"  // 9, 451
 	Preempted   Outcome = "preempted"   // 3 or 4, for a landing
+	Refused     Outcome = "refused"     // for a job's key: 1, 2, or 3 from the index check
 	Killed      Outcome = "killed"      // by the workload, before it answered
 	Silent      Outcome = "silent"      // no connection, or no response
 	CutOff      Outcome = "cut off"     // a response that ended early
@@ -112,6 +113,9 @@ type Publish struct {
 	Stage      string `json:"stage,omitempty"`
 	Revision   uint64 `json:"revision,omitempty"`
 	WholeStage bool   `json:"whole_stage,omitempty"`
+	// Key is set for a change to the archive. Lists is what its [PackageList] names, if it has one.
+	Key   KeyKind `json:"key,omitempty"`
+	Lists Files   `json:"lists,omitempty"`
 
 	Outcome Outcome `json:"outcome"`
 	Version uint64  `json:"version,omitempty"`
@@ -120,7 +124,7 @@ type Publish struct {
 
 // Decided reports whether the attempt got a verdict, so that no retry follows.
 func (p Publish) Decided() bool {
-	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted
+	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted || p.Outcome == Refused
 }
 
 // TakenForRerun reports whether the attempt was refused for repeating a version that was reverted.

@@ -38,6 +38,9 @@ const (
 	Stages       Promise = "a stage lands whole and once"
 	Embargo      Promise = "embargo"
 	Tags         Promise = "a tag keeps one version"
+	Indexes      Promise = "an index names only what is there"
+	WriteOnce    Promise = "write-once"
+	JobKeys      Promise = "a key keeps to its grant"
 	// Sound covers the recorded incidents: crashes, failed checks and the like.
 	Sound Promise = "sound servers"
 )
@@ -99,6 +102,7 @@ func Judge(h *history.History) Verdict {
 	} else if t.buildVersions() {
 		t.checkPublishes()
 		t.checkLinearizable()
+		t.checkArchive()
 		t.checkContent()
 		t.checkClients()
 		t.checkServers()

@@ -78,6 +78,14 @@ var bugs = map[string][]edit{
 	"break-embargo": {{"store/private.go", "found.Exists() && !found.Private", "found.Exists()"}},
 	// A tag can be moved.
 	"move-tags": {{"origin/state/tags.go", "earlier, taken := s.checkpoint.Tag(name)", `earlier, taken := s.checkpoint.Tag("")`}},
+	// Nobody looks for what an index names.
+	"skip-the-index-check": {{"origin/commit/indexes.go", "step.CheckNames(ctx); err", "ctx.Err(); err"}},
+	// A write-once path takes other bytes.
+	"rewrite-once": {{"origin/commit/immutable.go", "func refuseRewrite(err error) error {", "func refuseRewrite(err error) error {\nerr = nil"}},
+	// An add-only key may replace files.
+	"ignore-add-only": {{"origin/commit/addonly.go", "control.MayChange", "control.MayAdd"}},
+	// A redirector gives each request the newest version.
+	"end-every-visit": {{"read/redirector/visit/visit.go", "offer Offer, now time.Time) Visit {\n\tif !v.Lasts(now) {\n\t\tv = Visit{", "offer Offer, now time.Time) Visit {\nif true {\nv = Visit{"}},
 	// Followers that have lost their leader wait 6 s before they stand.
 	"elect-slowly": {{"origin/consensus/replica/election.go", "r.drain()\n\t\tr.election.due = r.soon()", "r.drain()\n\t\tr.election.due = r.soon() + 60"}},
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -71,6 +72,9 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 	output, err := cmd.Output(ctx)
 	p.End = a.Recorder.Now()
 	p.Outcome, p.Error = commandOutcome(ctx, err)
+	if code := cluster.ExitCode(err); p.Key != "" && (code == 1 || code == 2 || code == 3 && strings.Contains(p.Error, "--allow-missing")) {
+		p.Outcome = history.Refused
+	}
 	p.Version = number(output)
 	if p.Stage != "" {
 		readLanding(&p, output)

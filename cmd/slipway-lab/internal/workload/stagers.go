@@ -24,6 +24,9 @@ func (w *Workload) startStagers(publishing, reading context.Context) {
 	}
 	w.publishers.Go(func() { w.actor("promoter").promote(publishing) })
 	w.publishers.Go(func() { w.actor("restorer").copyExpiring(publishing) })
+	if w.Archive {
+		w.publishers.Go(func() { w.actor("preparer").landPrepared(publishing) })
+	}
 	w.startPrying(reading)
 }
 

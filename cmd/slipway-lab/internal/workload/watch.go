@@ -19,7 +19,7 @@ import (
 )
 
 var statuses = map[int]history.Outcome{
-	http.StatusOK: history.OK, http.StatusPartialContent: history.OK, http.StatusNotModified: history.OK,
+	http.StatusOK: history.OK, http.StatusPartialContent: history.OK, http.StatusNotModified: history.OK, http.StatusFound: history.OK,
 	http.StatusNotFound: history.NotFound, http.StatusConflict: history.NotHeld, http.StatusGone: history.Expired, http.StatusServiceUnavailable: history.Unavailable,
 	http.StatusUnavailableForLegalReasons: history.TakenDown,
 }

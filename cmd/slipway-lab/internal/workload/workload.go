@@ -42,6 +42,8 @@ type Options struct {
 	Farm int
 	// Stages adds users of stages, tags, cp and mv. It needs the admin's key.
 	Stages bool
+	// Archive adds an apt repository that jobs' keys change, and with Stages a prepared landing. It needs the admin's key.
+	Archive bool
 }
 
 // Workload is a run's publishers and clients.
@@ -57,6 +59,7 @@ type Workload struct {
 	listsIn   atomic.Uint64 // a version that has the last edit of the package lists
 	serial    atomic.Uint64 // numbers changes and scratch folders
 
+	archive archive
 	imports imports
 	farm    farm
 	staging staging
@@ -83,6 +86,11 @@ func Start(ctx context.Context, o Options) (*Workload, error) {
 	var publishing context.Context
 	publishing, w.stopPublishers = context.WithCancel(ctx)
 	ctx, w.stopRest = context.WithCancel(ctx)
+	if o.Archive {
+		if err := w.startArchive(publishing); err != nil {
+			return nil, err
+		}
+	}
 	for i := range 2 {
 		w.publishers.Go(func() { w.actor(fmt.Sprint("builder-", i)).build(publishing, i == 0) })
 		w.publishers.Go(func() { w.actor(fmt.Sprint("editor-", i)).edit(publishing) })
