@@ -170,3 +170,14 @@ func TestAnUnsignedPackageHasNoSignatureThoughTheHistoryIsNotWhole(t *testing.T)
 		s.wantStatus(http.StatusNotFound, "/demo-1-1-any.pkg.tar.zst.sig", pacman...)
 	})
 }
+
+func TestAPackageThatWasDeletedInABurstComesFromTheMirrors(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"pool/brief_1.deb": "brief"})
+		s.Publish(testrepo.Files{"pool/app_1.deb": testrepo.Deleted, "pool/brief_1.deb": testrepo.Deleted}, s.a, s.b)
+		s.start()
+		settle()
+		s.wantHolders("/pool/app_1.deb", holders{s.a: 1, s.b: 1})
+		s.wantBody("brief", "/pool/brief_1.deb", as(1)...)
+	})
+}

@@ -144,7 +144,7 @@ func TestOnlyPackagesComeBackFromRetainedVersions(t *testing.T) {
 		s.Publish(testrepo.Files{"pool/app_1.deb": testrepo.Deleted, "b/InRelease": testrepo.Deleted, "current": "-> r2"}, s.a, s.b)
 		for range 2 {
 			s.start()
-			s.wantHolders("/pool/app_1.deb", holders{s.a: 2}) // b skipped that version
+			s.wantHolders("/pool/app_1.deb", holders{s.a: 2, s.b: 1}) // b skipped that version
 			s.wantHolders("/current/old_1.deb", holders{s.a: 2})
 			s.wantStatus(http.StatusNotFound, "/b/InRelease")
 			s.wantStatus(http.StatusNotFound, "/pool/never_1.deb")

@@ -294,3 +294,58 @@ func TestAVisitsFileThatCannotBeWrittenStopsNoReader(t *testing.T) {
 		}
 	})
 }
+
+func TestADownloadAgreesWithItsCheckOfAnyUsualName(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		for _, check := range []string{"a.iso.minisig", "a.iso.sha256", "sha256sums.txt", "A-CHECKSUM"} {
+			for _, pair := range [][2]string{{"a.iso", check}, {check, "a.iso"}} {
+				agent := []string{"User-Agent", wget + " " + pair[0] + pair[1]}
+				s.replace("old", pair[:]...)
+				s.wantBody("old", "/"+pair[0], agent...)
+				s.replace("new", pair[:]...)
+				s.wantBody("old", "/"+pair[1], agent...)
+			}
+		}
+	})
+}
+
+func TestManyDownloadsAgreeWithTheirSumsAndAreTheNewest(t *testing.T) {
+	for _, count := range []int{5, 40} {
+		simulate(t, func(s *site) {
+			var others []string
+			for i := range count {
+				others = append(others, fmt.Sprint("part", i))
+			}
+			s.start()
+			s.replace("old", append(others, "first", "SHA256SUMS")...)
+			s.wantBody("old", "/first", "User-Agent", wget)
+			s.replace("new", "first", "SHA256SUMS")
+			for _, agent := range []string{wget, wget + " with no sums"} {
+				for _, other := range others {
+					s.wantBody("old", "/"+other, "User-Agent", agent)
+				}
+			}
+			s.wantBody("old", "/SHA256SUMS", "User-Agent", wget)
+			s.replace("newer", "first")
+			s.wantBody("newer", "/first", "User-Agent", wget+" with no sums")
+		})
+	}
+}
+
+func TestPipAndUvReadEveryPageInOneVersion(t *testing.T) {
+	pages := []string{"simple/app/index.html", "simple/lib/index.html"}
+	for _, agent := range []string{"pip/24.0", "uv/0.12.0"} {
+		simulate(t, func(s *site) {
+			headers := []string{"User-Agent", agent, "Accept", "application/vnd.pypi.simple.v1+html"}
+			s.start()
+			s.replace("1", pages...)
+			s.wantBody("1", "/simple/app/", headers...)
+			s.replace("2", pages...)
+			time.Sleep(2 * visit.Pause) // it fetches the wheel
+			s.wantBody("1", "/simple/lib/", headers...)
+			time.Sleep(visit.Linger + time.Second)
+			s.wantBody("2", "/simple/app/", headers...)
+		})
+	}
+}

@@ -63,3 +63,12 @@ func (m Remote) OpenRoot(ctx context.Context, version uint64, note []byte) (trus
 	}
 	return m.reader.askRoot(version)(ctx, m.Client)
 }
+
+// RootBefore returns the verified root of the newest version below one that the server holds, or the zero value.
+func (m Remote) RootBefore(ctx context.Context, version uint64) (trust.SignedRoot, error) {
+	notes, err := m.RootsBefore(ctx, version)
+	if err != nil || len(notes) == 0 {
+		return trust.SignedRoot{}, err
+	}
+	return m.reader.openRoot(ctx, m.Client, notes[0])
+}

@@ -97,7 +97,7 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 			continue
 		}
 		tried = append(tried, m)
-		if h := (Holder{m, version}); m.probes.alive(ctx, version, want) && m.samples.admit(h, d) {
+		if h, found := s.confirm(ctx, Holder{m, version}, want); found && m.samples.admit(h, d) {
 			holders = append(holders, h)
 		}
 		if len(holders) == n || time.Now().After(deadline) || ctx.Err() != nil {
@@ -147,7 +147,20 @@ func (s *search) versionOn(ctx context.Context, m *Mirror) uint64 {
 	return 0
 }
 
-// hasFile reports whether a server's newest version gives the client all that the download's own would.
+// confirm probes a holder. If it has skipped that version, as all do in a burst, the one that it took before may have the file.
+func (s *search) confirm(ctx context.Context, h Holder, want need) (_ Holder, found bool) {
+	if h.probes.alive(ctx, h.Version, want) {
+		return h, true
+	}
+	earlier := h.probes.before(ctx, h.Version)
+	if earlier == nil || !s.hasFile(ctx, earlier) {
+		return h, false
+	}
+	h.Version = earlier.root.Version
+	return h, h.probes.alive(ctx, h.Version, want)
+}
+
+// hasFile reports whether a server's version gives the client all that the download's own would.
 func (s *search) hasFile(ctx context.Context, state *state) bool {
 	root := state.root
 	if root.Tree == s.Root.Tree {

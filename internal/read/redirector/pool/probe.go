@@ -38,6 +38,9 @@ type proof struct {
 	// asked and heard are when the latest probe to succeed began and ended.
 	asked, heard time.Time
 	refusedUntil time.Time
+	// lacked says that the refusal was for want of the version. earlier is then the one before it that the mirror holds, once that has been asked.
+	lacked  bool
+	earlier *state
 	// pending is the latest probe, until it ends. Nobody waits for it once an earlier one is overdue.
 	pending *probe
 	overdue time.Time
@@ -149,13 +152,13 @@ func (p *prober) run(ctx context.Context, version uint64, known *proof, this *pr
 	switch took := now.Sub(this.began); {
 	case this.began.Before(known.asked): // a later one has answered
 	case err == nil:
-		known.asked, known.heard = this.began, now
+		known.asked, known.heard, known.lacked = this.began, now, false
 		p.roundTrip += (min(took, longestWait) - p.roundTrip) / 4
 		p.quickest = min(p.quickest, took)
 	case hedge.LacksVersion(err):
-		known.refusedUntil = now.Add(absenceStands)
+		known.refusedUntil, known.lacked, known.earlier = now.Add(absenceStands), true, nil
 	default:
-		known.refusedUntil, p.failed = now.Add(failureStands), now
+		known.refusedUntil, known.lacked, p.failed = now.Add(failureStands), false, now
 	}
 	close(this.ended)
 	if known.pending == this {
@@ -163,6 +166,30 @@ func (p *prober) run(ctx context.Context, version uint64, known *proof, this *pr
 	} else if known.pending != nil {
 		known.overdue = known.pending.due
 	}
+}
+
+// before returns the version that a mirror holds in place of one that it has said it lacks, or nil.
+func (p *prober) before(ctx context.Context, version uint64) *state {
+	p.mu.Lock()
+	known := p.proofOf(version)
+	lacked, earlier := known.lacked, known.earlier
+	p.mu.Unlock()
+	if !lacked {
+		return nil
+	}
+	if earlier == nil {
+		ctx, cancel := context.WithTimeout(ctx, lookupWithin)
+		defer cancel()
+		root, _ := p.mirror.remote.RootBefore(ctx, version) // a failure stands for as long as the absence does
+		earlier = &state{root: root}
+		p.mu.Lock()
+		known.earlier = earlier
+		p.mu.Unlock()
+	}
+	if earlier.root.Version == 0 {
+		return nil
+	}
+	return earlier
 }
 
 func (p *prober) failedSince(t time.Time) bool {

@@ -52,7 +52,7 @@ func (r Request) From(method, agent string, kind filename.Kind, loose bool) Requ
 		}
 	case kind == filename.EntryPoint:
 		r.Role, r.Overlaps, r.Refetches = Entry, name != "InRelease" && name != "Release", name == "repomd.xml"
-	case kind == filename.Package, kind == filename.Other && loose:
+	case kind == filename.Package, kind == filename.Other && loose && !filename.MayDescribeAnother(r.Path):
 		r.Role = File
 	}
 	r.Looks = r.Looks || isHead

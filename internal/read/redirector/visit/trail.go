@@ -85,21 +85,31 @@ func (t *Trail) give(r Request) {
 	t.Reads[i].Quiet, t.Reads[i].Hold, t.Reads[i].Awaited = 0, 0, false
 }
 
-// add returns the place of a new read. Only the last few files are kept, since a signature soon follows its file.
+// add returns the place of a new read. One for which there is no room counts as a read of [anything].
 func (t *Trail) add(read Read) int {
-	isFile := func(read Read) bool { return read.Role == File }
+	isFile := func(read Read) bool { return read.Role == File && read.Path != anything }
 	if files := len(t.Reads) - len(slices.DeleteFunc(slices.Clone(t.Reads), isFile)); isFile(read) && files >= maxFiles {
 		oldest := slices.IndexFunc(t.Reads, isFile)
 		t.Reads = slices.Delete(t.Reads, oldest, oldest+1)
+		t.addAnything(File)
 	}
 	if len(t.Reads) >= maxReads || len(read.Path) > maxPath {
-		if i := t.find(anything); i >= 0 {
-			return i
-		}
-		read = Read{Path: anything}
+		return t.addAnything(read.Role)
 	}
 	t.Reads = append(t.Reads, read)
 	return len(t.Reads) - 1
+}
+
+// addAnything returns the place of the read of [anything]. That is a file only while it stands for nothing else.
+func (t *Trail) addAnything(role Role) int {
+	i := t.find(anything)
+	if i < 0 {
+		i, t.Reads = len(t.Reads), append(t.Reads, Read{Path: anything, Role: File})
+	}
+	if role != File {
+		t.Reads[i].Role = Index
+	}
+	return i
 }
 
 // settle forgets any answer that is owed for a path, and reports whether there was one.

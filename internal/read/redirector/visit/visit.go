@@ -38,7 +38,7 @@ const (
 	wideRound = 4
 	// These bound a visit's size. One that has read more than it can list has read [anything].
 	maxReads = 128
-	maxFiles = 4
+	maxFiles = 16
 	maxOwed  = 8
 	maxPath  = 512
 	// anything is the path of a read that differs in every version.
