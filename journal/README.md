@@ -196,6 +196,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [promises](promises.md) | What is promised, how is each promise checked, and what did that find? |
 | | [changed-tests-0.8](changed-tests-0.8.md) | Are 0.8.0's changed tests as strict as before? |
 | | [changed-tests-0.9](changed-tests-0.9.md) | Are the last of 0.9.0's changed tests as strict as before? |
+| | [contradictions](contradictions.md) | Where did 0.8.0's manual contradict itself, and which side was right? |
 | | [audit](audit.md) | Are the tests that were changed still as strict, and the outside assumptions right? |
 | | [weakened-tests](weakened-tests.md) | What became of the tests that the audit found looser? |
 | | [less-code](less-code.md) | What was removed, split and renamed? |
