@@ -72,7 +72,7 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 	output, err := cmd.Output(ctx)
 	p.End = a.Recorder.Now()
 	p.Outcome, p.Error = commandOutcome(ctx, err)
-	if code := cluster.ExitCode(err); p.Key != "" && (code == 1 || code == 2 || code == 3 && strings.Contains(p.Error, "--allow-missing")) {
+	if code := cluster.ExitCode(err); p.Key != "" && (code == 1 || code == 2 || code == 3 && strings.Contains(p.Error, "which would be missing")) {
 		p.Outcome = history.Refused
 	}
 	p.Version = number(output)
