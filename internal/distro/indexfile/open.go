@@ -54,8 +54,8 @@ func lzmaDictionary(start []byte) uint32 {
 	return size
 }
 
-// unreadMagics are those of pacman's own compressions, lrzip, and lz4's legacy frame.
-var unreadMagics = []string{lzipMagic, lzopMagic[:4], compressMagic, "LRZI", "\x02\x21\x4c\x18"}
+// unreadMagics are those of pacman's own compressions, and of lz4's legacy frame.
+var unreadMagics = []string{lzipMagic, lzopMagic[:4], compressMagic, lrzipMagic, "\x02\x21\x4c\x18"}
 
 // What the decoders take whose memory is fixed.
 const (

@@ -18,6 +18,7 @@ import (
 const (
 	lzipMagic     = "LZIP"
 	lzopMagic     = "\x89LZO\x00\r\n\x1a\n"
+	lrzipMagic    = "LRZI"
 	compressMagic = "\x1f\x9d"
 )
 
@@ -34,6 +35,8 @@ func (p *Plain) openAsPacman() {
 		p.from, p.Err = &lzipReader{in: p.raw, memory: memory}, nil
 	case startsWith(p.raw, lzopMagic):
 		p.from, p.Err = &lzopReader{in: p.raw, memory: memory}, nil
+	case startsWith(p.raw, lrzipMagic):
+		p.from, p.Err = &lrzipReader{in: p.raw, memory: memory}, nil
 	case startsWith(p.raw, compressMagic):
 		p.from, p.Err = &lzwReader{in: p.raw}, memory.need(lzwMemory)
 	}
@@ -86,11 +89,15 @@ func (r *lzipReader) begin() error {
 		return err
 	}
 	r.sum, r.rest = crc32.NewIEEE(), 12+8*int(min(version, 1))
-	// An lzma file's header, with lzip's fixed properties and no length.
-	asLZMA := append(binary.LittleEndian.AppendUint32([]byte{0x5d}, dictionary), bytes.Repeat([]byte{0xff}, 8)...)
-	member, err := lzma.ReaderConfig{DictCap: xz.MaxDictionary}.NewReader(io.MultiReader(bytes.NewReader(asLZMA), r.in))
+	member, err := openRawLZMA(r.in, dictionary, -1)
 	if err == nil {
 		r.member = member
 	}
 	return err
+}
+
+// openRawLZMA reads a stream that has the usual properties and no header. A length of -1 says that it marks its own end.
+func openRawLZMA(stream io.Reader, dictionary uint32, length int64) (io.Reader, error) {
+	header := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{0x5d}, dictionary), uint64(length))
+	return lzma.ReaderConfig{DictCap: MaxMemory}.NewReader(io.MultiReader(bytes.NewReader(header), stream))
 }

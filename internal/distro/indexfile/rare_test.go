@@ -14,7 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
-// rareFiles were made from one database by bsdtar's filters, and by lzip, lzop -1, lzop -9 --crc32 and compress -b 10.
+// rareFiles were made from one database by bsdtar's filters, and by lzip, lzop -1, lzop -9 --crc32, compress -b 10 and four of lrzip's methods.
 func rareFiles() map[string][]byte {
 	files := map[string][]byte{}
 	for _, name := range testrepo.Must(filepath.Glob("testdata/pacman/*")) {

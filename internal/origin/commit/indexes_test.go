@@ -328,7 +328,9 @@ func TestAnIndexThatCouldBeReadStillCanBe(t *testing.T) {
 		{name: "a list cut after a name", base: "pool/a= Packages=" + whole, send: "Packages=Package:a,Filename:pool/a,", want: unreadable},
 		{name: "a Release cut after its MD5s", base: "P= Release=MD5Sum:,_00_0_P,SHA256:,_" + empty + "_0_P", send: "Release=MD5Sum:,_00_0_P,", want: unreadable},
 		{name: "a database in compress", base: "os/", send: "os/core.db>core.db.tar.Z os/core.db.tar.Z=\x1f\x9d\x90", want: "+os/core.db +os/core.db.tar.Z"},
-		{name: "one in lrzip", base: "os/", send: "os/core.db>core.db.tar.lrz os/core.db.tar.lrz=LRZI", want: "+os/core.db +os/core.db.tar.lrz"},
+		{name: "one in lrzip", base: "os/", send: "os/core.db>core.db.tar.lrz os/core.db.tar.lrz=LRZI", want: unreadable},
+		{name: "one in a form that isn't read", base: "os/", send: "os/core.db=\x02\x21\x4c\x18", want: unreadable},
+		{name: "as declared", base: "os/.slipwaypartial=core.db", send: "os/core.db=\x02\x21\x4c\x18", want: "+os/core.db"},
 		{name: "in place of one that was read", base: linked, send: "os/core.db>core.db.tar.Z os/core.db.tar.Z=\x1f\x9d\x90", want: unreadable},
 		{name: "no plain list", base: "Packages.gz=1 Release=MD5Sum:,_00_2_Packages,_00_1_Packages.gz", send: "Release=MD5Sum:,_00_1_Packages.gz", want: `"Packages" only in compressed forms`},
 	})

@@ -292,17 +292,14 @@ func (c *check) judgeNew() (err error) {
 // judgeReadable refuses a file that is plainly a broken index, whatever was in its place. See also [Step.CheckReplacements].
 func (c *check) judgeReadable(known *summary) error {
 	i := c.index
-	mayBeAnything := i.format == indexfile.PacmanFiles || (i.format == indexfile.Pacman && indexfile.Stem(i.At) == i.At) // any program's file may end in .db
+	mayBeAnything := i.format == indexfile.PacmanFiles || (i.format == indexfile.Pacman && indexfile.Stem(i.At) == i.At && !known.Foreign) // any program's file may end in .db
 	if known.Problem == "" || (!known.Recognized && (!known.Undecoded || mayBeAnything)) {
 		return nil
 	}
 	if exempt, err := c.exempt.Has(i.At); exempt || err != nil {
 		return err
 	}
-	if known.Foreign && i.format == indexfile.Pacman { // repo-add can write it, and pacman finds it by a symlink whose last version is compared
-		return nil
-	}
-	if known.Foreign {
+	if known.Foreign && i.format != indexfile.Pacman { // which asks for one form only
 		forms, err := c.now.formsOf(i)
 		for _, form := range forms {
 			var other *summary
