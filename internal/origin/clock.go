@@ -25,10 +25,12 @@ const (
 type clock struct {
 	own        func() time.Time
 	succession *succession.Succession
-	atStart    reading // of its own
+	headStamp  func() int64
 
 	mu     sync.Mutex
 	others map[*control.Client]reading
+	// borne is the latest time that more than the members' word speaks for: the head's stamp, or a publisher's clock.
+	borne reading
 }
 
 // A reading is what another machine's clock showed at a moment. It is carried forward
@@ -44,7 +46,10 @@ func (c *clock) serve(context.Context, control.Caller, control.None) (time.Time,
 
 // run keeps the readings fresh until ctx ends. Followers do so too, so that a new leader need not wait for any.
 func (c *clock) run(ctx context.Context) {
-	delay.Every(ctx, time.Second, func() { c.read(ctx, readingLife-2*time.Second, len(c.otherVoters())) })
+	delay.Every(ctx, time.Second, func() {
+		c.hear(reading{})
+		c.read(ctx, readingLife-2*time.Second, len(c.otherVoters()))
+	})
 }
 
 // readOthers returns once a majority of the members have been read within maxAge, or have failed to answer.
@@ -102,18 +107,35 @@ func (c *clock) readings() (readings []reading) {
 	return readings
 }
 
-// now returns the earliest that the time may be, since a stamp that is too early does no lasting harm.
-// The caller's clock, if it gave one, counts only where no member's does, or where the members' have leapt
-// ahead of it since this node started, as when they share a bad time server.
+// hear takes in the head's stamp and a caller's clock, if it gave one. It returns the time that is borne out, which is zero if none is.
+func (c *clock) hear(caller reading) reading {
+	witnesses := []reading{caller}
+	if earliest, _ := c.span(); !caller.showed.IsZero() && caller.now().After(earliest) {
+		witnesses[0] = reading{earliest, time.Now()}
+	}
+	if stamp := c.headStamp(); stamp > 0 {
+		witnesses = append(witnesses, reading{time.Unix(stamp, 0), time.Now()})
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, witness := range witnesses {
+		if !witness.showed.IsZero() && (c.borne.showed.IsZero() || witness.now().After(c.borne.now())) {
+			c.borne = witness
+		}
+	}
+	return c.borne
+}
+
+// now returns the earliest that the time may be, since a stamp that is too early does no lasting harm. For a caller that
+// gave its clock, that is no later than the time that is borne out: the members may all be ahead, as when they share a bad time server.
 func (c *clock) now(caller reading) time.Time {
-	const callerTolerance = time.Minute // its request may have been long on the way
+	const tolerance = time.Minute // its request may have been long on the way
 	earliest, _ := c.span()
-	if caller.showed.IsZero() || earliest.Sub(caller.now()) <= callerTolerance {
+	if caller.showed.IsZero() || earliest.Sub(caller.now()) <= tolerance {
 		return earliest
 	}
-	leapt := earliest.Sub(c.atStart.now()) > callerTolerance && c.atStart.now().Sub(caller.now()).Abs() <= callerTolerance
-	if leapt || len(c.readings()) == 0 {
-		return caller.now()
+	if borne := c.hear(caller).now(); earliest.Sub(borne) > tolerance {
+		return borne
 	}
 	return earliest
 }

@@ -104,8 +104,7 @@ func TestALeapOfEveryNodesClockDatesNoFileInTheFuture(t *testing.T) {
 			setClocks(c, wrongBy)
 			time.Sleep(20 * time.Second)
 			c.Publish(files{"f": wrongBy.String()})
-			head := testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root))
-			if off := time.Until(time.Unix(head.Stamp, 0)); off.Abs() > 5*time.Second {
+			if off := stampError(t, c); off.Abs() > 5*time.Second {
 				t.Errorf("with clocks %v ahead, the stamp is %v ahead", wrongBy, off)
 			}
 		}
@@ -114,25 +113,29 @@ func TestALeapOfEveryNodesClockDatesNoFileInTheFuture(t *testing.T) {
 
 func TestNodesThatStartInTheFutureDateNoFileThere(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		for i, wrongBy := range []time.Duration{0, year, 0} {
+		for i, wrongBy := range []time.Duration{time.Hour, 0, year, 6 * 24 * time.Hour, 0} {
 			restartWithClocks(c, wrongBy)
-			if err := overwrite(t, c.Client(c.AdminKey), files{"f": fmt.Sprint(i)}); wrongBy == 0 {
-				check(t, err)
-			} else {
-				wantRefusal(t, err, "set whichever is wrong")
+			c.Publish(files{"f": fmt.Sprint(i)})
+			if off := stampError(t, c); off.Abs() > 5*time.Second {
+				t.Errorf("with clocks %v ahead, the stamp is %v ahead", wrongBy, off)
 			}
 		}
-		check(t, stampAhead(t, c))
 	})
 }
 
-func TestKnownStampsComeBackOnceTheClocksAreRight(t *testing.T) {
+func TestASlowPublisherBackdatesNoFileWhileTheOriginRuns(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		for i, wrongBy := range []time.Duration{0, 6 * 24 * time.Hour, 0} {
-			restartWithClocks(c, wrongBy)
+		for i := 0; i == 0 || stampError(t, c) < 70*time.Second; i++ {
 			c.Publish(files{"f": fmt.Sprint(i)})
 		}
-		testbug.Known(t, "runaway-stamps-have-no-way-back", stampAhead(t, c))
+		slowBy := stampError(t, c)
+		setClocks(c, slowBy)
+		time.Sleep(5 * time.Minute)
+		c.Leader().Stop()
+		c.Publish(files{"f": "later"})
+		if off := stampError(t, c) - slowBy; off.Abs() > 5*time.Second {
+			t.Errorf("the stamp is %v ahead of the origin's clocks", off)
+		}
 	})
 }
 
@@ -145,12 +148,9 @@ func restartWithClocks(c *cluster, wrongBy time.Duration) {
 	time.Sleep(20 * time.Second)
 }
 
-func stampAhead(t *testing.T, c *cluster) error {
+func stampError(t *testing.T, c *cluster) time.Duration {
 	head := testrepo.Must(trust.ParseRoot(testrepo.Must(c.Client(c.AdminKey).Begin(t.Context())).Root))
-	if ahead := time.Until(time.Unix(head.Stamp, 0)); ahead > time.Hour {
-		return fmt.Errorf("version %d is %v ahead", head.Version, ahead)
-	}
-	return nil
+	return time.Until(time.Unix(head.Stamp, 0))
 }
 
 func TestKnownANodeJoinsPastADamagedStage(t *testing.T) {

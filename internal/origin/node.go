@@ -225,7 +225,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 		Raft: raft, Members: members, Peers: r.peers, Redirect: n.gateway.redirect, AfterFailure: 2*firstTick + peer.Timeout,
 		Running: running, Log: r.log, Disk: r.disk, Leases: r.leases, CPUShare: host.CPUShare, StarvedMoves: succession.NewStarvedMoves(),
 	}
-	n.gateway.clock = &clock{own: host.Now, atStart: reading{host.Now().Round(0), time.Now()}, succession: n.succession, others: map[*control.Client]reading{}}
+	n.gateway.clock = &clock{own: host.Now, headStamp: func() int64 { return r.head().Stamp }, succession: n.succession, others: map[*control.Client]reading{}}
 	n.follower = &replication.Follower{Members: members, Fetcher: r.fetcher, Inbox: r.inbox, Leases: r.leases, Keep: r.keepPrefetched}
 	n.uploads = &uploadService{
 		gateway: n.gateway, succession: n.succession, activity: n.activity, store: r.store, leases: r.leases, possession: possession.New(r.store, r.leases),

@@ -135,7 +135,7 @@ func (p *preparer) review(ctx context.Context, found state.Stage) error {
 
 // inBackground returns a landing that nobody has asked for. Its trees are kept until it is closed.
 func (s *publishService) inBackground(leader *leaderState, found state.Stage) *publication {
-	p := &publication{publishService: s, leader: leader, upload: stagingJob + rand.Text(), landing: found.Landing()}
+	p := &publication{publishService: s, leader: leader, upload: stagingJob + rand.Text(), landing: found.Landing(), sent: s.gateway.clock.hear(reading{})}
 	p.FromStage, p.staged, p.draft = p.landing.StageRevision, s.stageObjects().Landing(found), &draft{publication: p}
 	p.onClose(s.replica.leases.Use(p.upload))
 	s.replica.leases.Drop(p.upload) // once it is closed

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -103,10 +101,11 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 			return state.Result{Err: err}
 		}
 	}
+	p.gateway.clock.hear(p.sent)
 	if p.Stage != "" {
 		return p.addToStage(ctx)
 	}
-	if err := cmp.Or(p.checkClocks(), p.updateLanding(ctx)); err != nil {
+	if err := p.updateLanding(ctx); err != nil {
 		return state.Result{Err: err}
 	}
 	if p.DryRun {
@@ -134,19 +133,6 @@ func (p *publication) failUnlessDecided(ctx context.Context, err error) state.Re
 }
 
 func (p *publication) now() int64 { return p.gateway.clock.now(p.sent).Unix() }
-
-// maxLeap is how far the origin's clocks alone may move the stamps on.
-const maxLeap = 7 * 24 * time.Hour
-
-// checkClocks refuses a stamp that neither the head nor the publisher bears out, since one from the future can't be taken back.
-func (p *publication) checkClocks() error {
-	now := time.Unix(p.now(), 0)
-	if p.sent.showed.IsZero() || now.Sub(p.sent.now()) <= maxLeap || now.Sub(time.Unix(p.replica.head().Stamp, 0)) <= maxLeap {
-		return nil
-	}
-	return fmt.Errorf("nothing was published, because the origin's clocks show %s, and this machine's shows %s: set whichever is wrong",
-		now.UTC().Format(time.DateOnly), p.sent.now().UTC().Format(time.DateOnly))
-}
 
 // smallIntent is the largest intent with which a publish may wait beyond its publisher's share of calls.
 const smallIntent = 64 << 10
