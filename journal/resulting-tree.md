@@ -66,6 +66,8 @@ That first rule let a wrong publish through: a new repository's index with none 
 The last two are limits. The sound publish and the mistaken one send the same bytes to the same head, and neither format has a field that tells them apart. Any rule refuses both or neither.
 To demand a `.slipwaypartial` would stop pipelines that work today, to catch a mistake that breaks no client: none could install those packages before, either. Once the folder is there, or the suite has a `Release`, every new name is checked.
 
+Since 0.9.0 [such a list is refused](bugs/list-lands-ahead-of-its-whole-pool.md) once clients are sent to it.
+
 ## Every form
 
 At first only the quickest form was read. apt prefers xz, so a stale `Packages.xz` could land beside a sound `Packages.gz`. Now each is read, side by side and the slowest first.

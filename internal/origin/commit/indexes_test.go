@@ -41,7 +41,7 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 		{name: "no pool here", base: "r/dists/s/", send: list, want: "+r/dists/s/Packages", noPool: "r/dists/s/Packages"},
 		{name: "no pool here, as declared", base: "r/dists/s/ r/.slipwaypartial=/pool/", send: list, want: "+r/dists/s/Packages"},
 		{name: "no pool here, as before", base: list, send: list + ",,Filename:pool/b.deb", want: "~r/dists/s/Packages", noPool: "r/dists/s/Packages"},
-		{name: "no pool, beside the index", base: "r/Release= r/Release.gpg=", send: "r/Packages=Filename:./a.deb", want: "+r/Packages", noPool: "r/Packages"},
+		{name: "no pool, beside the index", base: "r/Release= r/Release.gpg=", send: "r/Packages=Filename:./a.deb", want: `names "r/a.deb"`},
 		{name: "other packages beside the index", base: "r/b.deb=", send: "r/Packages=Filename:./a.deb", want: `names "r/a.deb"`},
 		{name: "the pool has gone", base: pool, meanwhile: "-r/pool", send: list, want: `names "r/pool/a.deb"`},
 		{name: "the pool went long ago", base: "r/dists/s/Packages=", send: list, want: `names "r/pool/a.deb"`},
@@ -464,13 +464,19 @@ func TestADateIsReadAsAptReadsIt(t *testing.T) {
 	}
 }
 
-func TestKnownAListDoesNotLandAheadOfItsWholePool(t *testing.T) {
-	m := newMemory(t)
-	var fault error
-	if _, err := New(m, m.request(Head{}, "dists/s/source/Sources=Filename:pool/a", "")).Apply(t.Context(), Head{}, 10); err == nil {
-		fault = errors.New("it lands, with a warning")
-	}
-	testbug.Known(t, "list-lands-ahead-of-its-whole-pool", fault)
+func TestNoClientIsSentToAListAheadOfItsWholePool(t *testing.T) {
+	const name, list = "dists/s/source/Sources", "dists/s/source/Sources=Filename:pool/a "
+	const release, missing = "dists/s/Release=MD5Sum:,_00_15_source/Sources ", `names "pool/a", which would be missing`
+	runOnBase(t, []row{
+		{name: "with its Release", base: "dists/s/source/", send: release + list, want: missing},
+		{name: "ahead of its Release", base: "dists/s/source/", send: list, want: "+" + name, noPool: name},
+		{name: "which then comes", base: list, send: release, want: missing},
+		{name: "with a new list", base: "dists/s/source/Sources=Filename:pool/b", send: release + list, want: missing},
+		{name: "with the pool", base: list + "pool/", send: release + "pool/a=", want: "+dists/s/Release +pool/a"},
+		{name: "as declared", base: list + ".slipwaypartial=/pool/", send: release, want: "+dists/s/Release"},
+		{name: "as clients had it before", base: "dists/s/Release= dists/s/source/Sources=Filename:pool/b", send: list, want: "~" + name, noPool: name},
+		{name: "a flat one", base: "Sources=Filename:pool/a", send: "Release=MD5Sum:,_00_15_Sources", want: missing},
+	})
 }
 
 func TestKnownOneKeysIndexDoesNotHoldAnothersFile(t *testing.T) {

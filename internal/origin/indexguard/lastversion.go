@@ -12,6 +12,8 @@ import (
 type lastVersion struct {
 	// namesFiles says that they do, and hasPool that the first tree has a folder for some of those.
 	namesFiles, hasPool bool
+	// excusesPool says that the new one may be without its whole pool, though the archive doesn't declare that.
+	excusesPool bool
 	// base is where a flat repository's clients have been sent, if that is known.
 	base string
 	// records has those that give no SHA-256, at least.
@@ -31,9 +33,46 @@ func (c *check) recall() (last lastVersion, err error) {
 		err = c.recallList(c.earlier[0], &last)
 	}
 	if isUnavailable(err) {
-		return lastVersion{}, nil
+		last, err = lastVersion{}, nil
+	}
+	if err == nil {
+		last.excusesPool, err = c.excusesPool(last)
 	}
 	return last, err
+}
+
+// excusesPool holds for a list that no client is sent to yet, and where clients had such a list before.
+func (c *check) excusesPool(last lastVersion) (bool, error) {
+	if format := c.index.format; (format != indexfile.AptList && format != indexfile.Pacman) || last.hasPool {
+		return false, nil
+	}
+	if len(c.earlier) == 0 && c.Delayed {
+		return c.before.copyOf(c.ctx, c.index) != nil, nil
+	}
+	if len(c.earlier) > 0 && !last.namesFiles {
+		return false, nil
+	}
+	if waits, err := c.now.awaitsRelease(c.index); waits || err != nil || len(c.earlier) == 0 {
+		return waits, err
+	}
+	waited, err := c.previous.awaitsRelease(c.index)
+	return !waited, err
+}
+
+// awaitsRelease reports whether apt's list has no Release in its folder, or in any up to dists.
+func (f *finder) awaitsRelease(list *index) (bool, error) {
+	if list.format != indexfile.AptList {
+		return false, nil
+	}
+	root, inDists := indexfile.ArchiveRoot(list.At)
+	for dir := path.Dir(list.At); ; dir = path.Dir(dir) {
+		if release, err := f.firstOf(dir, "InRelease", "Release"); release.Kind == manifest.File || err != nil {
+			return false, err
+		}
+		if !inDists || path.Dir(dir) == root {
+			return true, nil
+		}
+	}
 }
 
 func (c *check) recallList(earlier *index, last *lastVersion) error {
@@ -64,16 +103,9 @@ func (c *check) recallList(earlier *index, last *lastVersion) error {
 }
 
 // hasNoPool reports whether a list passes since none of the trees has a folder of its packages, which may be on another server.
-// It must be the first in its place, or replace one of the same kind. Only apt's and pacman's lists get the benefit
-// of that doubt. The other formats say so when their packages are elsewhere.
+// Only apt's and pacman's lists get the benefit of that doubt. The other formats say so when their packages are elsewhere.
 func (c *check) hasNoPool(list *indexfile.List, last lastVersion) (bool, error) {
-	if format := c.index.format; format != indexfile.AptList && format != indexfile.Pacman {
-		return false, nil
-	}
-	if last.hasPool || (len(c.earlier) > 0 && !last.namesFiles) {
-		return false, nil
-	}
-	if len(c.earlier) == 0 && c.Delayed && c.before.copyOf(c.ctx, c.index) == nil {
+	if !last.excusesPool {
 		return false, nil
 	}
 	trees := []*finder{c.now, c.previous}

@@ -53,10 +53,10 @@ func fileAsIndex(format indexfile.Format, at string, file manifest.Item) *index 
 	return &index{format, indexfile.Reading{At: at, Bases: []string{path.Dir(at)}}, &file, at}
 }
 
-// newLists returns the lists of packages that a Release adds to an earlier one's listing.
+// newLists returns the lists of packages that a Release adds to an earlier one's listing, if there was one.
 func (l listing) newLists(release *indexfile.List) (names []string) {
 	for r := range release.Records() {
-		if l.exists && indexfile.FormatOf(r.Name) == indexfile.AptList && !l.hasFormOf(r.Name) {
+		if indexfile.FormatOf(r.Name) == indexfile.AptList && !l.hasFormOf(r.Name) {
 			names = append(names, r.Name)
 		}
 	}
@@ -77,7 +77,7 @@ func (c *check) isUnlisted() (bool, error) {
 	})
 }
 
-// judgeRelisted judges the old lists that a Release begins to name as new ones, since nothing has guarded them meanwhile.
+// judgeRelisted judges the old lists that a Release begins to name as new ones, since no client has read them meanwhile, which has excused them.
 func (c *check) judgeRelisted(names []string) error {
 	for _, name := range names {
 		m, err := c.now.markAt(path.Join(c.base, name))
@@ -92,7 +92,7 @@ func (c *check) judgeRelisted(names []string) error {
 			if err := list.findIfNew(); err != nil {
 				return err
 			}
-			if list.isNew || !indexfile.IsInComponent(i.At) {
+			if list.isNew {
 				continue
 			}
 			c.excuses.add(&c.excuses.always, c.mark.path)
