@@ -81,7 +81,11 @@ func (d *draft) build(ctx context.Context, head sequencer.Head, stamp int64) (er
 	d.unsentNodes = nil
 	d.paths = changedPaths{}
 	d.refusal = nil
-	d.result, err = d.judge.Apply(ctx, on, stamp)
+	if d.result, err = d.judge.Apply(ctx, on, stamp); err == nil {
+		if err = d.refuseRevertedJob(ctx, on.Tree, d.tree()); err != nil {
+			d.result, d.outdated = commit.Result{}, !errors.As(err, new(commit.Refusal))
+		}
+	}
 	if _, refused := errors.AsType[commit.Refusal](err); refused {
 		d.refusal = describeRefusal(err)
 		return nil

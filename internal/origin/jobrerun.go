@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"regexp"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
@@ -71,14 +73,15 @@ func (p *publication) second(ctx context.Context, earlier control.Outcome) error
 	return err
 }
 
-// refuseRevertedJob is for a rerun that isn't known again, since some of its paths differ. Unlike
-// another job with the same id, it changes a file again which that id's version had until it was reverted. Such jobs share only indexes.
-func (p *publication) refuseRevertedJob(ctx context.Context) error {
-	if p.AllowUndo || p.Undoes != "" {
+// refuseRevertedJob is for a rerun that isn't known again, since some of its paths differ. Unlike another job with the same id,
+// it changes a file again which that id's version had changed until it was reverted. Such jobs share only indexes.
+// It returns a [commit.Refusal] if the step from one tree to another does that.
+func (p *publication) refuseRevertedJob(ctx context.Context, before, after object.ID) error {
+	if p.shared == "" || p.AllowUndo || p.Undoes != "" {
 		return nil
 	}
 	for _, version := range view(p.replica, func(s *state.State) []uint64 { return s.RevertedJobs(p.by, p.Name) }) {
-		path, err := p.broughtBack(ctx, version)
+		path, err := p.changedAgain(ctx, version, before, after)
 		if errors.Is(err, fail.ErrCorrupt) {
 			return awaitRepair(err)
 		}
@@ -86,51 +89,47 @@ func (p *publication) refuseRevertedJob(ctx context.Context) error {
 			return err
 		}
 		if path != "" {
-			return fail.As(fail.ErrUsage, "nothing was published: another job has used the id %q for version %d, which was reverted, and this would change %q again; "+
-				"if you mean that, give a new --id or --allow-undo", p.Name, version, path)
+			return commit.Refusal{Err: fail.As(fail.ErrUsage, "nothing was published: another job has used the id %q for version %d, which was reverted, and this would change %q again; "+
+				"if you mean that, give a new --id or --allow-undo", p.Name, version, path)}
 		}
 	}
 	return nil
 }
 
-// broughtBack returns one of a version's paths that the request adds or replaces again, or "".
-// An index counts only if it gets that version's file.
-func (p *publication) broughtBack(ctx context.Context, version uint64) (string, error) {
+// changedAgain returns one of a version's paths that a step adds, replaces or deletes, or "".
+// An index counts only if it becomes what it was in that version.
+func (p *publication) changedAgain(ctx context.Context, version uint64, before, after object.ID) (string, error) {
 	defer p.activity.begin()()
 	made, err := p.findRecorded(ctx, version)
 	if made == nil {
 		return "", err
 	}
-	root, err := p.acquire(ctx, p.replica.head().Version)
-	if err != nil {
-		return "", err
-	}
-	head := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: root.Tree}
 	reverted, _ := p.acquire(ctx, version) // or it has expired
-	then := manifest.Tree{Nodes: head.Nodes, Root: reverted.Tree}
+	then := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: reverted.Tree}
 	next, stop := iter.Pull2(made.AllPaths)
 	defer stop()
 	path, pathErr, more := next()
-	for c, err := range p.changes(ctx) {
+	for c, err := range manifest.Diff(ctx, then.Nodes, before, after) {
 		for more && pathErr == nil && manifest.ComparePaths(string(path), c.Path) < 0 {
 			path, pathErr, more = next()
 		}
 		if err := cmp.Or(err, pathErr); err != nil {
 			return "", err
 		}
-		if string(path) != c.Path || c.New.Kind == manifest.Absent || c.New.Kind == manifest.Dir {
+		if string(path) != c.Path || c.New.Kind == manifest.Dir {
 			continue
 		}
-		held, heldErr := head.Find(ctx, c.Path)
-		was, wasErr := then.Find(ctx, c.Path)
-		isAgain := !held.Same(c.New) && (held.Kind == manifest.Absent || was.Same(c.New) || !isSharedByJobs(c.Path))
-		if err := cmp.Or(heldErr, wasErr); err != nil || isAgain {
+		was, err := then.Find(ctx, c.Path)
+		if err != nil || c.Old.Kind == manifest.Absent || was.Same(c.New) || !isSharedByJobs(c.Path) {
 			return c.Path, err
 		}
 	}
 	return "", nil
 }
 
+var listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)[^/]*$`)
+
+// isSharedByJobs takes an index, a list of hashes, or the signature of either.
 func isSharedByJobs(path string) bool {
-	return filename.IsRewritten(path) || filename.KindOf(path) == filename.Checks
+	return filename.IsRewritten(path) || (filename.KindOf(path) == filename.Checks && listOfHashes.MatchString(path))
 }

@@ -97,9 +97,6 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 		if result, decided := p.earlierResult(ctx); decided {
 			return result
 		}
-		if err := p.refuseRevertedJob(ctx); err != nil {
-			return state.Result{Err: err}
-		}
 	}
 	p.gateway.clock.hear(p.sent)
 	if p.Stage != "" {

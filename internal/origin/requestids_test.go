@@ -134,6 +134,43 @@ func TestAJobIsKnownAgainByItsIDAndItsPaths(t *testing.T) {
 	})
 }
 
+func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
+	for name, job := range map[string]func(run string) (staged, last change){
+		"deleted": func(string) (_, last change) {
+			return change{}, change{Delete: []string{"site/index.html"}, Files: files{}}
+		},
+		"its folder": func(string) (_, last change) {
+			return change{}, change{Request: request{Scope: "site", Sync: true, AllowMassDelete: true}, Files: files{}}
+		},
+		"a page":    func(run string) (_, last change) { return change{}, change{Files: files{"site/index.html": run}} },
+		"a keyring": func(run string) (_, last change) { return change{}, change{Files: files{"site/keyring.gpg": run}} },
+		"by a stage of its own": func(run string) (staged, last change) {
+			return change{Request: request{Stage: run}, Files: files{"site/new": run}}, change{Request: request{FromStage: control.StageRevision{Name: run}}, Files: files{}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				head := c.Publish(files{"site/index.html": "good", "site/keyring.gpg": "good"})
+				maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+				defer maker.Close()
+				run := func(run string) (control.Outcome, error) {
+					key := t.TempDir() + "/key"
+					check(t, maker.Grant(t.Context(), credential.Publisher, run, admin.Limits{TTL: new(time.Hour)}, key))
+					staged, last := job(run)
+					if staged.Files != nil {
+						testrepo.Must(staged.Send(t.Context(), c.Client(key)))
+					}
+					last.Name, last.Overwrite, last.Base, last.Files["site/"+run+".log"] = "build-7", true, head, "log"
+					return last.Send(t.Context(), c.Client(key))
+				}
+				head = testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first")).Version}}.Send(t.Context(), c.Client(c.AdminKey))).Version
+				_, err := run("second")
+				wantRefusal(t, err, "which was reverted")
+			})
+		})
+	}
+}
+
 func TestARerunWithOtherPathsAndBytesReplacesNoRevertedFile(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"app": "good", "SHA256SUMS": "first", "repodata.json": "first"})

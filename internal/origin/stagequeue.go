@@ -242,6 +242,9 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 		if err := a.checkNew(a.ctx, a.now()); err != nil {
 			return commit.Refusal{Err: err}
 		}
+		if err := a.refuseRevertedJob(a.ctx, on.Tree, result.Root.Tree); err != nil {
+			return err
+		}
 	}
 	if !a.grantCoversScope() {
 		result.Notes.StillPublic = control.PathList{} // which could name staged paths outside the grant
