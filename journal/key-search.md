@@ -101,3 +101,21 @@ One such file goes at 10 to 13 MB/s, beside its upload, which hides it on a link
 | Leave indexes to the origin, which decodes them anyway | It would see a key only after the upload, and not in a stage. |
 
 **Wrong guess:** that both sides search. Only the publisher does.
+
+## The fourth try
+
+The aim was to find a key far into a package, and leave ordinary publishes as fast. These are seconds of CPU to build the objects of 175 packages of Debian sid, 66 MB in all, in three runs on a busy machine.
+
+| | All 175 | The largest, 3.1 MB |
+|---|---|---|
+| Every package searched throughout | 6.9 to 7.3 | 0.31 to 0.34 |
+| **Only those that list a key's file**, which none of these does | 0.41 to 0.47 | 0.010 to 0.013 |
+| Of that, reading the lists | 0.07 to 0.11 | |
+
+**The first row can't be hidden.** More cores help an import, at 15 times its CPU, but not one package: an xz block is decoded by one core, at 10 MB/s. So a package of 10 MB would wait a second on any link faster than 80 Mbit/s.
+Nor can the search follow the publish, since the key is public by then. And nothing short of decoding shows whether LZMA holds some text.
+
+**What was built.** A key gets into a package as a file that the build swept up, under the name that `init` or `grant -o` gave it. A `.deb` begins with its `md5sums` and `conffiles`, and an RPM with its header.
+If those have a name that ends in `.key` or `.env`, an `origin-N.toml`, or the word slipway, the package is searched throughout. Of 972 packages on one Debian 12 system, one has such a name.
+
+**What remains** is a key under another name or inside another file, far into a package; a `.deb` with no `md5sums`; and a `.conda` or `.pkg.tar.xz`, whose list isn't read.

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -48,22 +49,32 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 	if err != nil {
 		return manifest.Entry{}, err
 	}
-	levels := deepLevels(path, head)
+	levels, firstWindow := deepLevels(path, head), len(head)
+	content = plain
+	if start, end := fileListOf(head); levels == 0 && firstWindow > tinyArchive && start < end {
+		var begun bytes.Buffer
+		if _, err := io.CopyN(&begun, plain, int64(end)); err == nil && namesKeyFile(begun.Bytes()[start:]) {
+			levels = maxNesting
+		} else if err != nil && !errors.Is(err, io.EOF) {
+			return manifest.Entry{}, err
+		}
+		content = io.MultiReader(&begun, plain)
+	}
 	if levels == 0 {
-		return buildSearched(path, plain, len(head), sink)
+		return buildSearched(path, content, firstWindow, sink)
 	}
 	decoding, finish := searchDeeply(path, levels)
-	file, err := buildSearched(path, io.TeeReader(plain, decoding), len(head), sink)
+	file, err := buildSearched(path, io.TeeReader(content, decoding), firstWindow, sink)
 	return file, cmp.Or(finish(), err)
 }
 
-// deepLevels returns how many levels of a file's compression are decoded to their ends.
+// deepLevels returns how many levels of a file's compression are decoded to their ends, unless its list of files asks for more.
 func deepLevels(path string, head []byte) int {
 	c, compressed := decompress.CodecOf(head)
 	switch {
-	case len(head) <= tinyArchive, !compressed && !isArchive(head):
+	case !compressed && !isArchive(head), len(head) <= tinyArchive && !hasSlowStream(head): // its first window's search does as much
 		return 0
-	case !filename.IsBuilt(path): // decoding all packages would take 14 times the CPU; see journal/key-search.md
+	case !filename.IsBuilt(path):
 		return maxNesting
 	case isFast(c) && len(head) == searchWindow:
 		return 1

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"archive/tar"
 	"bytes"
 	"io"
 	"slices"
@@ -40,7 +41,11 @@ type streamFormat struct {
 	decode func(d *decoders, plain, packed []byte) int
 }
 
-const zipMagic = "PK\x03\x04"
+const (
+	zipMagic = "PK\x03\x04"
+	arMagic  = "!<arch>\n"
+	rpmMagic = "\xed\xab\xee\xdb"
+)
 
 var streamFormats = []streamFormat{
 	{zipMagic, smallArchive, (*decoders).zipMember},
@@ -55,7 +60,7 @@ var streamFormats = []streamFormat{
 var archiveMagics = []struct {
 	magic string
 	at    int
-}{{"!<arch>\n", 0}, {"\xed\xab\xee\xdb", 0}, {"07070", 0}, {"ustar", 257}, {zipMagic, 0}, {"#!", 0}}
+}{{arMagic, 0}, {rpmMagic, 0}, {"07070", 0}, {"\xc7\x71", 0}, {"\x71\xc7", 0}, {"ustar", 257}, {zipMagic, 0}, {"#!", 0}}
 
 // isArchive reports whether the file that has this first window holds others.
 func isArchive(head []byte) bool {
@@ -64,7 +69,25 @@ func isArchive(head []byte) bool {
 			return true
 		}
 	}
-	return false
+	return isOldTar(head)
+}
+
+// isOldTar goes by the checksum, since a v7 tar has no magic number.
+func isOldTar(head []byte) bool {
+	const sumAt, sumDigits = 148, 6
+	if len(head) < tarBlock {
+		return false
+	}
+	if digits := head[sumAt : sumAt+sumDigits]; len(bytes.Trim(digits, "01234567 ")) > 0 { // which spares nearly every file the rest
+		return false
+	}
+	_, err := tar.NewReader(bytes.NewReader(head[:tarBlock])).Next()
+	return err == nil
+}
+
+// hasSlowStream reports whether some bytes may have one in xz or bzip2.
+func hasSlowStream(text []byte) bool {
+	return bytes.Contains(text, []byte(decompress.XzMagic)) || bytes.Contains(text, []byte(decompress.Bzip2Magic))
 }
 
 func isFast(c decompress.Codec) bool { return c.Name == "gzip" || c.Name == "zstd" }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ulikunitz/xz"
+
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
@@ -114,6 +116,8 @@ func TestASecretAtTheEndOfALargeMemberIsRefused(t *testing.T) {
 		"xz -0 <a", "xz --x86 --lzma2=preset=0 <a", "bzip2 <a", "zip - a", "tar -c filler a | xz -0",
 		"for p in 'xz -0' bzip2 gzip zstd; do $p <filler >\"f.$p\"; done; xz -0 <a >a.xz; tar -c f.* a.xz",
 		"bzip2 <a >a.bz2; zip - filler a.bz2", "zstd <a >a.zst; tar -c filler a.zst | gzip", "gzip <a >a.gz; echo '#!/bin/sh'; cat filler a.gz",
+		"gzip <filler >f.gz; zip - f.gz a", "zstd <filler >f.zst; zip - f.zst a", "xz -0 <filler >f.xz; zip - f.xz a", "bzip2 <filler >f.bz2; zip - f.bz2 a",
+		"gzip <a >a.gz; tar --format=v7 -cz filler a.gz", "gzip <a >a.gz; bsdtar --format=bin -cf - filler a.gz", "zstd --long=28 <a",
 	} {
 		t.Run(script, func(t *testing.T) {
 			filler := hex.EncodeToString([]byte(testrepo.Binary(1, 300<<10)))
@@ -132,6 +136,60 @@ func TestASecretAtTheEndOfALargeMemberIsRefused(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestASecretFarIntoASmallFileIsRefused(t *testing.T) {
+	t.Parallel()
+	key := repeatedKey(t)
+	for name, packed := range map[string]string{
+		"after a long text": compress(t, "xz", strings.Repeat("a line of a log\n", 50_000)+key),
+		"in a later block":  compressXZ(t, xz.WriterConfig{BlockSize: 4096}, key),
+	} {
+		if err := search(packed); len(packed) > tinyArchive || !errors.Is(err, fail.ErrUsage) {
+			t.Errorf("%s, in %d bytes: got %v", name, len(packed), err)
+		}
+	}
+}
+
+func TestAPackageThatListsAKeysFileIsSearchedThroughout(t *testing.T) {
+	t.Parallel()
+	u := &user{t: t, dir: t.TempDir()}
+	u.write("p/DEBIAN/control", "Package: a\nVersion: 1\nArchitecture: all\nMaintainer: m\nDescription: d\n")
+	u.write("p/opt/a", testrepo.Binary(1, 400<<10))
+	u.write("a.spec", "Name: a\nVersion: 1\nRelease: 1\nSummary: s\nLicense: MIT\nBuildArch: noarch\n%description\nd\n%install\ncp -r %{_topdir}/p/opt %{buildroot}\n%files\n/opt\n")
+	for name, script := range map[string]string{
+		"a_1_all.deb":      "(cd p; md5sum opt/* >DEBIAN/md5sums); chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
+		"a-1-1.noarch.rpm": `rpmbuild -bb --quiet -D "_topdir $PWD" -D '_binary_payload w1.xzdio' -D '__os_install_post %{nil}' a.spec >&2; cat RPMS/noarch/*`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			for content, want := range map[string]error{repeatedKey(t): fail.ErrUsage, "harmless": nil} {
+				u.write("p/opt/ci.key", content)
+				cmd := exec.Command("sh", "-ec", script)
+				cmd.Dir = u.dir
+				built, err := cmd.Output()
+				if err != nil {
+					testhost.Lacks(t, "this machine can't write it: ", err)
+				}
+				e, err := buildPublic(name, bytes.NewReader(built), manifest.Discard)
+				if !errors.Is(err, want) || (err == nil && e.Sum != object.Sum(built)) {
+					t.Errorf("got %v, want %v", err, want)
+				}
+			}
+		})
+	}
+}
+
+func TestAPackageIsPublishedWholeWhereverItsListEnds(t *testing.T) {
+	t.Parallel()
+	deb := makeDeb("2.0\n", testrepo.Binary(1, 2*searchWindow)+" a.key\n", compress(t, "xz", testrepo.Binary(2, 2*tinyArchive)+repeatedKey(t)))
+	for _, size := range []int{2 * tinyArchive, searchWindow, 2*searchWindow + 300} {
+		if e, err := buildPublic("a.deb", strings.NewReader(deb[:size]), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(deb[:size])) {
+			t.Errorf("got %d of %d bytes, %v", e.Size, size, err)
+		}
+	}
+	if _, err := buildPublic("a.deb", strings.NewReader(deb), manifest.Discard); !errors.Is(err, fail.ErrUsage) {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -4,10 +4,10 @@ import (
 	"archive/zip"
 	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
@@ -24,6 +24,8 @@ const (
 	streamStart = 30
 	// largeDictionary is where a decoder needs one of largeSearches.
 	largeDictionary = 16 << 20
+	// maxZstdWindow is that of zstd --long=31, or what a 32-bit machine has room for. Only as much of it as the text fills is used.
+	maxZstdWindow = min(2<<30, math.MaxInt/8+1)
 )
 
 // largeSearches bounds the memory of all decoders, since each hashing goroutine may have one.
@@ -45,9 +47,7 @@ func searchDeeply(path string, levels int) (packed io.Writer, finish func() erro
 	go func() {
 		s := &deepSearch{path: path, budget: searchBudget}
 		err := s.searchStreams(counted{r, &s.budget, 4 * maxExpansion}, levels)
-		if s.isLarge {
-			<-largeSearches
-		}
+		s.release()
 		if refusal <- err; err != nil {
 			r.CloseWithError(err)
 		}
@@ -142,7 +142,9 @@ func (s *deepSearch) open(in *bufio.Reader, level int) (_ io.Reader, err error) 
 	case s.budget <= 0, c.Name == "bzip2" && !bytes.HasPrefix(start[min(4, len(start)):], []byte("1AY&SY")): // a block's magic, before megabytes are allocated
 		return nil, errNoStream
 	case c.Name == "zstd":
-		return s.openZstd(in, start, level)
+		return s.openZstd(in, level)
+	case c.Name == "gzip":
+		return decompress.GzipMembers(in)
 	case c.Name == "xz":
 		return xz.NewUncheckedReader(in, s.reserve), nil
 	case compressed:
@@ -157,18 +159,13 @@ func (s *deepSearch) open(in *bufio.Reader, level int) (_ io.Reader, err error) 
 }
 
 // openZstd uses one decoder again, since each allocates its whole window.
-func (s *deepSearch) openZstd(in io.Reader, start []byte, level int) (_ io.Reader, err error) {
-	var header zstd.Header
-	if err := header.Decode(start); err != nil {
-		return nil, err
-	}
-	_ = s.reserve(int(min(cmp.Or(header.WindowSize, header.FrameContentSize), largeDictionary)))
+func (s *deepSearch) openZstd(in *bufio.Reader, level int) (_ io.Reader, err error) {
 	if s.unzstd[level] == nil {
-		if s.unzstd[level], err = decompress.NewZstd(nil); err != nil {
+		if s.unzstd[level], err = decompress.NewZstd(nil, maxZstdWindow); err != nil {
 			return nil, err
 		}
 	}
-	return s.unzstd[level], s.unzstd[level].Reset(in)
+	return s.unzstd[level], s.unzstd[level].Reset(decompress.ZstdFrames(in, s.reserve))
 }
 
 func (s *deepSearch) reserve(bytes int) error {
@@ -177,6 +174,12 @@ func (s *deepSearch) reserve(bytes int) error {
 		s.isLarge = true
 	}
 	return nil
+}
+
+func (s *deepSearch) release() {
+	if s.isLarge {
+		<-largeSearches
+	}
 }
 
 // zipHeader reads the start of a member's local header, and returns the size of all of it.

@@ -1,6 +1,6 @@
 # A key in a larger archive was published
 
-State: partly fixed (not far into a package)
+State: partly fixed (not far into a package that lists no key's file)
 
 **Found by** a model that tested the faults that the journal and manual record.
 
@@ -15,3 +15,5 @@ State: partly fixed (not far into a package)
 **Test.** `TestASecretAnywhereInALargeArchiveIsRefused` and `TestASecretAtTheEndOfALargeMemberIsRefused`. `TestKnownASecretFarIntoAPackageIsRefused` shows what remains.
 
 **Cost.** About 85 s of CPU for a GB of xz, source tarballs included. At most four searches at once have a large dictionary.
+
+**A third fix.** A `.deb` or RPM is searched throughout if its own list of files has a name such as `ci.key`, which is how a key gets into a package by mistake. To search every package was measured again, and [fails the aim](../key-search.md#the-fourth-try). `TestAPackageThatListsAKeysFileIsSearchedThroughout` builds both with the real tools.

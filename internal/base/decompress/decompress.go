@@ -40,10 +40,10 @@ var codecs = []Codec{
 	{"zstd", ".zst", "\x50\x2a\x4d\x18", openZstd, zstd.ErrMagicMismatch}, // pzstd begins with a skippable frame
 }
 
-func openZstd(r io.Reader) (io.Reader, error) { return NewZstd(r) }
+func openZstd(r io.Reader) (io.Reader, error) { return NewZstd(r, maxWindow) }
 
 // NewZstd returns a decoder that starts no goroutine.
-func NewZstd(r io.Reader) (*zstd.Decoder, error) {
+func NewZstd(r io.Reader, maxWindow uint64) (*zstd.Decoder, error) {
 	return zstd.NewReader(r, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindow))
 }
 

@@ -10,7 +10,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborline/slipway/internal/base/decompress"
@@ -56,6 +55,9 @@ func lzmaDictionary(start []byte) uint32 {
 
 // unreadMagics are those of pacman's own compressions, and of lz4's legacy frame.
 var unreadMagics = []string{lzipMagic, lzopMagic[:4], compressMagic, lrzipMagic, "\x02\x21\x4c\x18"}
+
+// zstdBuffers is what a decoder takes besides its window.
+const zstdBuffers = 2 << 20
 
 // What the decoders take whose memory is fixed.
 const (
@@ -114,12 +116,14 @@ func (p *Plain) decoder(raw *bufio.Reader, start string) (io.Reader, error) {
 	case "":
 		return raw, nil
 	case ".gz":
-		member, err := gzip.NewReader(raw)
-		return &gzipMembers{raw, member}, err
+		return decompress.GzipMembers(raw)
 	case ".xz":
 		return xz.NewReader(raw, memory.need), nil
 	case ".zst":
-		return codec.Open(&zstdFrames{in: raw, window: *memory})
+		return codec.Open(decompress.ZstdFrames(raw, func(window int) error {
+			size := min(window, MaxMemory)
+			return memory.need(size + min(4*size, zstdBuffers))
+		}))
 	case ".bz2":
 		p.ends = append(p.ends, codec.NoStream)
 		_ = memory.need(bzip2.Memory) // each read looks at the meter first
@@ -171,30 +175,4 @@ func (p *Plain) Read(buffer []byte) (int, error) {
 func (p *Plain) decode(buffer []byte) (_ int, err error) {
 	defer asDamage(&err)
 	return p.from.Read(buffer)
-}
-
-// gzipMembers ends where no other member follows, as zlib and libarchive do. Into a pipe, bsdtar adds zeros.
-type gzipMembers struct {
-	raw    *bufio.Reader
-	member *gzip.Reader
-}
-
-func (g *gzipMembers) Read(p []byte) (int, error) {
-	for {
-		g.member.Multistream(false)
-		n, err := g.member.Read(p)
-		if !errors.Is(err, io.EOF) {
-			return n, err
-		}
-		next, err := g.raw.Peek(2)
-		switch {
-		case string(next) == decompress.GzipMagic[:2]:
-			err = cutOff(g.member.Reset(g.raw))
-		case err == nil:
-			err = io.EOF
-		}
-		if n > 0 || err != nil {
-			return n, err
-		}
-	}
 }

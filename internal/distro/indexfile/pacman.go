@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"path"
+
+	"github.com/harborline/slipway/internal/base/decompress"
 )
 
 // maxLeadingMembers is how far into a tar its first package must be.
@@ -34,7 +36,7 @@ func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ e
 			_, err := io.Copy(io.Discard, counted) // to reach the compressor's checksum
 			size := maxPlain - counted.N
 			info.Blank = count == 0 && size%tarBlock == 0 && size <= tarRecord
-			if errors.Is(err, errPadded) {
+			if errors.Is(err, decompress.ErrPadded) { // where apt fails, and pacman has stopped reading
 				plain.Err, err = nil, nil
 			}
 			return info, err

@@ -12,6 +12,8 @@ import (
 	"hash"
 	"io"
 	"strconv"
+
+	"github.com/harborline/slipway/internal/base/decompress"
 )
 
 // An Algorithm is a hash function. Later ones are stronger.
@@ -128,7 +130,7 @@ const (
 var (
 	errTooLong = errors.New("it has a record of over 16 MiB")
 	// ErrCutOff is an end that comes too soon.
-	ErrCutOff = errors.New("it is cut off")
+	ErrCutOff = decompress.ErrCutOff
 )
 
 // Parse visits each file that an index's plain bytes name. Its memory doesn't grow with the index, unless that is a database.
@@ -163,10 +165,4 @@ func bufferFor(plain *Plain, size int) *bufio.Reader {
 	return bufio.NewReaderSize(io.MultiReader(&start, plain), max(size, 2*segmentStart))
 }
 
-// cutOff names an end that comes too soon.
-func cutOff(err error) error {
-	if err == io.EOF { //nolint:errorlint // a reader's own end is never wrapped
-		return ErrCutOff
-	}
-	return err
-}
+func cutOff(err error) error { return decompress.CutOff(err) }
