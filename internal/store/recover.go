@@ -144,6 +144,10 @@ func (rv *recoverer) restore(state checkpointState, withdrawn takedown.Set) erro
 	if err != nil {
 		return err
 	}
+	summarized, err := lastSummarized(rv.summaryDir)
+	if err != nil {
+		rv.log.Warn("the store's summaries can't be listed", "error", err)
+	}
 	packs, counted, err := rv.savedTables(state)
 	if err != nil {
 		return err
@@ -208,6 +212,7 @@ func (rv *recoverer) restore(state checkpointState, withdrawn takedown.Set) erro
 	previous := rv.entries.packs.all()
 	rv.entries.packs.drop(previous...)
 	rv.entries.packs.add(slices.Collect(maps.Values(packs))...)
+	rv.entries.packs.last = max(rv.entries.packs.last, summarized)
 	rv.entries.packs.newNames = true
 	for _, old := range previous {
 		old.open.Store(false)

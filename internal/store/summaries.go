@@ -15,7 +15,8 @@ import (
 )
 
 // A finished pack gets a summary, which lists its frames, so that a lost index can be made again without reading it.
-// A summary vouches for no bytes, any more than the index does. One that is missing or wrong costs only that read.
+// Like the index, it says that those frames reached the disk. So it is written only for a pack that is synced, and
+// no new pack takes its number. One that is missing or damaged costs only that read.
 
 const (
 	summaryDirName = "summaries"
@@ -24,8 +25,30 @@ const (
 	summaryGap     = time.Minute
 )
 
-// summaryName has the pack's size, since a number may be used again.
-func summaryName(number uint32, size int64) string { return fmt.Sprintf("%08d-%d.sum", number, size) }
+const summaryFormat = "%08d-%d.sum"
+
+func summaryName(number uint32, size int64) string { return fmt.Sprintf(summaryFormat, number, size) }
+
+// summaryNames lists the folder, which is made with the first summary.
+func summaryNames(dir disk.Dir) ([]string, error) {
+	names, err := dir.FS.List(dir.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return names, err
+}
+
+// lastSummarized returns the highest number that a summary has. Its pack may be gone.
+func lastSummarized(dir disk.Dir) (last uint32, _ error) {
+	names, err := summaryNames(dir)
+	for _, name := range names {
+		var number uint32
+		if _, err := fmt.Sscanf(name, summaryFormat, &number, new(int64)); err == nil {
+			last = max(last, number)
+		}
+	}
+	return last, err
+}
 
 // The summarizer keeps the folder of summaries in line with the packs.
 type summarizer struct {
@@ -60,8 +83,12 @@ func (sm *summarizer) summarizeAll(ctx context.Context, duty *dutyCycle) error {
 	due := map[string]*packFile{}
 	sm.entries.mu.Lock()
 	for _, p := range sm.entries.packs.all() {
-		if !p.open.Load() && !p.Flawed && p.Objects > 0 && p.Size >= p.Objects*leastMeanFrame {
-			due[summaryName(p.Number, p.Size)] = p
+		if p.open.Load() || p.Flawed || p.Objects == 0 || p.Size < p.Objects*leastMeanFrame {
+			continue
+		}
+		name := summaryName(p.Number, p.Size)
+		if _, written := sm.sizes[name]; written || p.synced == p.Size { // a pack that was replayed is synced again
+			due[name] = p
 		}
 	}
 	sm.entries.mu.Unlock()
@@ -92,8 +119,8 @@ func (sm *summarizer) list() error {
 	if sm.sizes != nil {
 		return nil
 	}
-	names, err := sm.dir.FS.List(sm.dir.Path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := summaryNames(sm.dir)
+	if err != nil {
 		return err
 	}
 	sm.sizes = map[string]int64{}

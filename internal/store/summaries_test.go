@@ -2,8 +2,11 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/harborline/slipway/internal/format/object"
 )
@@ -103,4 +106,56 @@ func TestSummariesGoWithTheirPacks(t *testing.T) {
 	if left := storeFiles(t, fs, summaryDirName, ""); len(left) > 0 || s.summaries.Load() != 0 {
 		t.Errorf("%q are left, and count for %d bytes", left, s.summaries.Load())
 	}
+}
+
+// wantNoLie checks that a store which has been through a power cut can read every object that it says it has.
+func wantNoLie(t *testing.T, fs *faultFS, tr *tree) {
+	t.Helper()
+	cut := fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 99, RNG: rand.New(rand.NewPCG(1, 1))})
+	s := open(t, usual(cut))
+	defer kill(s)
+	for _, o := range tr.objects {
+		if found, err := s.index.Get(o.ID); err == nil && found.Exists() {
+			if _, err := s.Record(o.ID, nil); err != nil {
+				t.Fatalf("an object that never reached the disk counts as held: %v", err)
+			}
+		}
+	}
+}
+
+// putUnsynced finishes some packs whose names are durable, and whose bytes aren't.
+func putUnsynced(t *testing.T, s *Store, tr *tree) {
+	t.Helper()
+	for _, o := range tr.objects {
+		check(t, s.Put(o))
+	}
+	check(t, s.packDir.Sync())
+}
+
+func TestAPackThatIsNotSyncedGetsNoSummary(t *testing.T) {
+	t.Parallel()
+	fs, tr := newFaultFS(), packages(t, 20)
+	s := open(t, usual(fs))
+	defer kill(s)
+	putUnsynced(t, s, tr)
+	check(t, s.summarizeAll(ctx, &dutyCycle{woke: time.Now()}))
+	wantNoLie(t, fs, tr)
+	check(t, errors.Join(s.Sync(), s.summarizeAll(ctx, &dutyCycle{woke: time.Now()})))
+	if len(storeFiles(t, fs, summaryDirName, ".sum")) == 0 {
+		t.Error("no pack was summarized after the sync")
+	}
+}
+
+func TestTheSummaryOfADeletedPackIsNotTakenForANewOnes(t *testing.T) {
+	t.Parallel()
+	fs, tr := newFaultFS(), packages(t, 20)
+	s := open(t, usual(fs))
+	putUnsynced(t, s, tr)
+	check(t, errors.Join(s.Sync(), s.summarizeAll(ctx, &dutyCycle{woke: time.Now()}), s.Close()))
+	for _, path := range storeFiles(t, fs, "packs", ".pack") {
+		check(t, fs.Remove(path))
+	}
+	s = openWithoutIndex(t, fs)
+	putUnsynced(t, s, tr) // the same objects, in the same order
+	wantNoLie(t, fs, tr)
 }
