@@ -163,3 +163,31 @@ So the third gives way, but only where the two can't be told apart. A mirror tha
 
 **What remains.** A mirror can't wait for ever for witnesses that it has left. One that stays up, and is out of the mirror's reach from the backup to the restore, still vouches if the restored settings name it. So do the peers of a pledge, for a backup from that outage in a later one: our first version waited an hour for those, but a disaster often takes peers too. Each is told as soon as it can be, for 30 days.
 A single run with `--once`, and a mirror's very first version, don't wait for witnesses either.
+
+## The origin behind every source
+
+A site's sources were its only witnesses, and two holes came of that: [a balancer](bugs/witness-behind-a-balancer-vouches-for-a-restored-disk.md) and [a source that it has left](bugs/unreached-former-witness-vouches-for-a-restored-disk.md). Neither the disk nor the old witness can know, so it takes a third party that both histories share. Only the origin is one.
+
+| Option | Outcome |
+|---|---|
+| Answers name their server, and a change is retracted | The drained server can't be reached. |
+| The site tells the origin's nodes itself | Most sites have `--source` because they can't reach them. |
+| The origin's nodes, through the sources, as the site's only jury | Strict. But `/latest` would wait for the origin at each switch, and freeze behind an air gap. |
+| A source passes every report on in the background | No change to the site, but in a burst each would cost every node a request for every version. |
+| **The site has a report carried at a node's pace, and the nodes can only object** | Chosen. `/latest` waits for nothing more, and an outage costs no 503. |
+
+Only the last was built. The nodes may have missed reports, so their memory never vouches. The same question brings back a confirmed head, which [replaced a guess by dates](bugs/restored-mirror-takes-a-bursts-stamp-for-news.md).
+Two sites from one image may now meet at the origin, under one name. The slower takes a new one, as it does at a shared source.
+
+**Cost.** A site costs the origin what any mirror does, for each of its sources: a request to each node every 30 s and after a switch. For 30 days it repeats a retraction that a former source hasn't had. If the origin is silent, a site's first `/latest` after a reboot comes up to 2.5 s later.
+
+## What could be given back
+
+0.9.0 serves `/latest` after fewer kinds of reboot than 0.8.0 did. We went through each.
+
+| 503 after a reboot, where 0.8.0 served | Outcome |
+|---|---|
+| The power fails before the mirror has seen an outage | It saw one only at its next reminder, in up to 37 s. A failed check-in now prompts one, so it takes about 10 s for a mirror with a key. The rest is [the history that can't be told apart](#quorums-that-intersect). |
+| It is behind, and two of its four peers are dead | They were kept for an hour. They are now replaced after a minute, if the origin can be told of the change. Peers that die or restart while it is off still count: they may be the two that heard more. |
+| It is behind, and one of its sources is down | No change, for the same reason. If it is current, the origin's word now comes through any source. |
+| The power fails in the last 0.15 s of a push | No change. The witnesses then remember the next version, as they do when a backup of this one is restored. Only telling them later avoids it, and that costs every quiet publish [0.1 s](witnesses-in-a-burst.md). The mirror lacks at most one bundle then. |

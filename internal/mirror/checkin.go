@@ -154,6 +154,9 @@ func (m *Mirror) checkIns(ctx context.Context) {
 		}
 		timeoutFactor = nextTimeoutFactor(timeoutFactor, time.Since(began), m.sources.pool.Received() > received)
 		f.origin.Stretch(timeoutFactor)
+		if err != nil && !m.health.failing(checkingIn) {
+			m.witnesses.remind() // so that a pledge is made soon
+		}
 		m.health.report(checkingIn, err)
 		var next time.Duration
 		if err != nil {

@@ -12,6 +12,9 @@ import (
 	"github.com/harborline/slipway/internal/serve"
 )
 
+// heartbeatSkew is how far ahead of a mirror's clock a heartbeat may be dated, and still count as new.
+const heartbeatSkew = 5 * time.Second
+
 var errKnowsNoVersion = errors.New("it knows of no version")
 
 // resolveDoubt seeks bounds on what the mirror has offered, until it is out of doubt or ctx ends. See [floor].
@@ -44,7 +47,7 @@ func (m *Mirror) resolveDoubt(ctx context.Context) {
 		}
 	})
 	if m.sources.fixed != nil {
-		beside.Go(func() { m.learnBound(ctx, m.newsSince(time.Now(), held), func() {}) })
+		beside.Go(func() { m.learnBound(ctx, m.newsSince(time.Now()), func() {}) })
 	}
 	for retry := (backoff{longest: 10 * time.Second}); inDoubt(); retry.pause(ctx) {
 		if bound, ok := m.witnesses.vouch(ctx, held); ok {
@@ -71,13 +74,31 @@ func (m *Mirror) learnBound(ctx context.Context, ask func(context.Context) (uint
 	}
 }
 
-// newsSince gives the origin's newest version, once the origin has signed a heartbeat or a later version after some time.
-// So any one source that is in touch will do, though the others are down.
-func (m *Mirror) newsSince(began time.Time, held uint64) func(context.Context) (uint64, bool) {
+// newsSince gives the origin's newest version, once two heartbeats have come that are dated between some time and their
+// arrival. So any one source that is in touch will do, even if it carries no questions. To a slow clock an old
+// heartbeat may seem new, but hardly two, and then not just as they come.
+func (m *Mirror) newsSince(began time.Time) func(context.Context) (uint64, bool) {
+	last, fresh := began, 0
 	return func(context.Context) (uint64, bool) {
 		s := m.board.State()
-		published := s.Newest.Version > held && s.Newest.Stamp >= began.Unix()
-		return max(s.Heartbeat.Version, s.Newest.Version), published || s.Heartbeat.Time.After(began)
+		if s.Heartbeat.Time.After(last) {
+			if last = s.Heartbeat.Time; time.Until(last) < heartbeatSkew {
+				fresh++
+			}
+		}
+		return max(s.Heartbeat.Version, s.Newest.Version), fresh >= 2
+	}
+}
+
+// tryToResolveDoubt is for a single run, which has learnt the newest version of the sources that answered.
+func (m *Mirror) tryToResolveDoubt(ctx context.Context, newest uint64) {
+	held := m.version()
+	if m.sources.fixed == nil || held == 0 || m.floor.whyInDoubt(held) == nil {
+		m.boundFloor(newest)
+	} else if bound, ok := m.askForBound(ctx); ok {
+		m.boundFloor(bound)
+	} else if bound, ok := m.witnesses.vouch(ctx, held); ok {
+		m.boundFloor(bound)
 	}
 }
 

@@ -84,10 +84,14 @@ func (f *floor) raise(version uint64) {
 	}
 }
 
-// noteHeld raises the floor to the disk's newest version, which may end the doubt.
+// noteHeld raises the floor to the disk's newest version, which may end the doubt. If that is below the floor,
+// /latest may name nothing that the disk has now, even once it holds a later version.
 func (f *floor) noteHeld(version uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if floor := f.version.Load(); version < floor {
+		f.possible.Store(max(floor, f.possible.Load()))
+	}
 	f.save(version)
 }
 
@@ -153,7 +157,7 @@ func (f *floor) bound(newest uint64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.unknown.Load() || newest < f.possible.Load() {
-		f.possible.Store(newest)
+		f.possible.Store(max(newest, min(f.possible.Load(), f.version.Load())))
 		f.unknown.Store(false)
 	}
 }

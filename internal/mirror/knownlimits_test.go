@@ -3,13 +3,11 @@ package mirror
 import (
 	"fmt"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
-	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
 func TestKnownAMirrorThatSharesItsKeyServesThoughItStartsBehind(t *testing.T) {
@@ -71,52 +69,5 @@ func TestKnownAFixOvertakesAStageThatHasLanded(t *testing.T) {
 			fault = fmt.Errorf("the mirror is still on version %d", s.mirror.version())
 		}
 		testbug.Known(t, "fix-waits-behind-a-landed-stage", fault)
-	})
-}
-
-// restoreBehindFront backs up a mirror whose source is a front, has it offer version 2 after turn, and restores it with
-// the front as it was. The front passes requests to the URL in behind. It returns a fault if /latest goes back.
-func restoreBehindFront(t *testing.T, u *upstream, turn func(c *Config, behind *atomic.Value, other string)) error {
-	first, second := start(t, u.config()), start(t, u.config())
-	var behind atomic.Value
-	behind.Store(first.url)
-	front := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		proxyTo(behind.Load().(string)).ServeHTTP(w, r)
-	}))
-	c := u.config()
-	c.Source = []URL{URL(front.URL)}
-	m := run(t, must(Open(c, logTo(t))))
-	m.await(u.publish(files{"file": {1}}))
-	m.stop()
-	backup := copyOf(t, c)
-
-	turn(&c, &behind, second.url)
-	m = run(t, must(Open(c, logTo(t))))
-	m.await(u.publish(files{"file": noise(2, 1<<20)}))
-	m.expect("/latest", http.StatusOK, []byte("2\n"))
-	m.stop()
-
-	behind.Store(first.url)
-	backup.DownloadLimit = 1000
-	if status, body := run(t, must(Open(backup, logTo(t)))).get("/latest"); status == http.StatusOK && string(body) != "2\n" {
-		return fmt.Errorf("/latest went from 2 to %s", body)
-	}
-	return nil
-}
-
-func TestKnownAWitnessBehindABalancerVouchesForNoBackup(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		fault := restoreBehindFront(t, u, func(_ *Config, behind *atomic.Value, other string) { behind.Store(other) })
-		testbug.Known(t, "witness-behind-a-balancer-vouches-for-a-restored-disk", fault)
-	})
-}
-
-func TestKnownAFormerSourceThatWasNeverReachedAgainVouchesForNoBackup(t *testing.T) {
-	simulate(t, func(t *testing.T, u *upstream) {
-		fault := restoreBehindFront(t, u, func(c *Config, behind *atomic.Value, other string) {
-			behind.Store("http://" + testcluster.Network.NewAddress())
-			c.Source = []URL{URL(other)}
-		})
-		testbug.Known(t, "unreached-former-witness-vouches-for-a-restored-disk", fault)
 	})
 }

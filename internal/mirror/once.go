@@ -40,7 +40,7 @@ func (m *Mirror) SyncOnce(ctx context.Context, timeout time.Duration) (Synced, e
 	if err != nil {
 		return Synced{}, err
 	}
-	m.boundFloor(head.Version)
+	m.tryToResolveDoubt(ctx, head.Version)
 	defer m.witnesses.tellLast(context.WithoutCancel(ctx))
 	m.takeOriginsList(ctx, askTimeout)
 	if err := m.checkpoints.catchUp(ctx, timeout); err != nil {

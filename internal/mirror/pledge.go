@@ -35,15 +35,11 @@ func (w *witnesses) keepPledging(ctx context.Context) {
 // reviewPledge makes, renews or ends the pledge, and reports whether there is one.
 func (w *witnesses) reviewPledge(ctx context.Context) (stands bool) {
 	w.mu.Lock()
-	answers := func(url string) bool {
-		_, failing := w.failingSince[url]
-		return !failing
-	}
 	pledge, version, peers := w.saved.Pledge, w.version, w.panel.peers
-	outage := w.panel.clients != nil && !w.panel.originHasQuorum(answers)
-	over := w.panel.originHasQuorum(func(url string) bool { return w.knows[url] > 0 && answers(url) })
+	outage := w.panel.clients != nil && !w.panel.originHasQuorum(w.answers)
+	over := w.panel.originHasQuorum(func(url string) bool { return w.knows[url] > 0 && w.answers(url) })
 	over = over || pledge != nil && w.panel.originTold(w.knows) > pledge.Version
-	possible := len(peers.urls) > 0 && peers.hasQuorum(answers) && w.floor.told.Load() == version
+	possible := len(peers.urls) > 0 && peers.hasQuorum(w.answers) && w.floor.told.Load() == version
 	w.mu.Unlock()
 
 	switch {

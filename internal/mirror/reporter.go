@@ -127,19 +127,19 @@ func (r *reporter) tell(ctx context.Context, report wire.Watermark) error {
 	defer cancel()
 	highest, err := r.witness.ReportWatermark(ctx, r.names, report)
 	if version, _ := r.watermark(); err == nil && highest.Version > version {
-		r.checkName(ctx)
+		own, _ := r.witness.ReportWatermark(ctx, r.names[:1], wire.Watermark{}) // or the next report asks again
+		r.noteHeard(r.names[0], own.Version)
 	}
 	return err
 }
 
-// checkName has the disk renamed if the witness has heard more under its name than this mirror has said.
-func (r *reporter) checkName(ctx context.Context) {
-	highest, err := r.witness.ReportWatermark(ctx, r.names[:1], wire.Watermark{})
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err == nil && highest.Version > r.version && r.saved.ID == r.names[0] && time.Since(r.renamedAt) > renameEvery {
-		r.shared, r.renamedAt = true, time.Now()
-		r.wake()
+// noteHeard has the disk renamed if a server has heard more under its name than this mirror has said.
+func (w *witnesses) noteHeard(id string, version uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if version > w.version && w.saved.ID == id && time.Since(w.renamedAt) > renameEvery {
+		w.shared, w.renamedAt = true, time.Now()
+		w.wake()
 	}
 }
 

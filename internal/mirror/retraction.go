@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/protocol/wire"
@@ -40,7 +41,12 @@ func (w *witnesses) keepRetracting(ctx context.Context) {
 
 // retract tries once.
 func (w *witnesses) retract(ctx context.Context) {
+	var carrying sync.WaitGroup
+	defer carrying.Wait()
 	for _, former := range w.state().Former {
+		if w.sources.fixed != nil || len(former.Peers) == 0 { // or the origin's nodes are among the witnesses, then and now
+			carrying.Go(func() { w.carry(ctx, []string{former.ID}, retraction) })
+		}
 		answers := report(ctx, w.sources.clientsOf(former.Untold, former.Peers), []string{former.ID}, retraction)
 		untold := slices.DeleteFunc(slices.Clone(former.Untold), func(url string) bool {
 			_, told := answers[url]

@@ -23,6 +23,8 @@ const (
 	// replaceWitnessAfter is how long a peer may fail before another takes its place. Peers are otherwise kept
 	// for good, since one that is dropped remembers an old watermark, and a backup of this disk still names it.
 	replaceWitnessAfter = time.Hour
+	// replaceNeededAfter applies while too few peers are left to vouch, and the origin can be told of the change.
+	replaceNeededAfter = time.Minute
 	// renameEvery spaces the new names that a witness can cause by claiming too much.
 	renameEvery = 10 * time.Minute
 	// anyVersion is what a witness knows of if it would vouch for no disk.
@@ -50,7 +52,7 @@ type witnesses struct {
 	panel    panel
 	version  uint64        // 0 while the mirror is in doubt, or it would vouch for itself
 	raisedAt time.Time     // when version first passed what had been told
-	raised   chan struct{} // closed when version rises
+	raised   chan struct{} // closed when version rises, or a reminder is due
 	// knows has the highest version that each witness has been told of under the present name, and failingSince
 	// when each began to fail, unless it has answered since.
 	knows        map[string]uint64
@@ -135,9 +137,21 @@ func (w *witnesses) raise(version uint64) {
 		w.raisedAt = time.Now()
 	}
 	w.version = version
+	w.signal()
+	w.release()
+}
+
+// remind has the witnesses told again at once, which shows whether the origin is down. It doesn't block.
+func (w *witnesses) remind() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.signal()
+}
+
+// signal needs mu.
+func (w *witnesses) signal() {
 	close(w.raised)
 	w.raised = make(chan struct{})
-	w.release()
 }
 
 func (w *witnesses) watermark() (version uint64, raised <-chan struct{}) {
@@ -164,6 +178,12 @@ func (w *witnesses) patience() time.Duration {
 	return tellingTakes - time.Since(w.raisedAt)
 }
 
+// answers reports whether a witness took the last report to it. The caller holds mu.
+func (w *witnesses) answers(url string) bool {
+	_, failing := w.failingSince[url]
+	return !failing
+}
+
 func (w *witnesses) wake() {
 	select {
 	case w.news <- struct{}{}:
@@ -178,10 +198,12 @@ func (w *witnesses) choosePeers() (peers []string) {
 		return nil
 	}
 	w.mu.Lock()
-	before := w.saved.Peers
+	before, patience := w.saved.Peers, replaceWitnessAfter
+	if !w.panel.peers.hasQuorum(w.answers) && w.panel.originHasQuorum(w.answers) {
+		patience = replaceNeededAfter
+	}
 	dropped := slices.DeleteFunc(slices.Clone(before), func(url string) bool {
-		since, failing := w.failingSince[url]
-		return !failing || time.Since(since) < replaceWitnessAfter
+		return w.answers(url) || time.Since(w.failingSince[url]) < patience
 	})
 	w.mu.Unlock()
 	if len(before) == peerWitnesses && len(dropped) == 0 {
@@ -272,6 +294,9 @@ func (w *witnesses) run(ctx context.Context) {
 				tasks.Go(func() { reporter.run(telling) })
 			}
 			tasks.Go(func() { w.keepRetracting(telling) })
+			if w.sources.fixed != nil {
+				tasks.Go(func() { w.keepCarrying(telling) })
+			}
 		}
 		select {
 		case <-w.news:
@@ -296,22 +321,32 @@ func (w *witnesses) tellLast(ctx context.Context) {
 		reports.Go(func() { _ = reporter.send(telling, wire.Watermark{Version: version}) }) // most have it already
 	}
 	reports.Go(func() { w.retract(telling) })
+	if w.sources.fixed != nil {
+		reports.Go(func() { w.carry(telling, w.ids(), wire.Watermark{Version: version}) })
+	}
 	reports.Wait()
 	pledging, cancel := context.WithTimeout(ctx, leavePatience)
 	defer cancel()
 	w.reviewPledge(pledging)
 }
 
-// vouch returns the most that a mirror with that version on its disk can have offered, if its witnesses can tell.
+// vouch returns the most that a mirror with that version on its disk can have offered, if its witnesses can tell,
+// or else the origin behind them.
 func (w *witnesses) vouch(ctx context.Context, held uint64) (bound uint64, ok bool) {
 	saved := w.state()
 	witnesses := w.sources.panelWith(saved.Peers)
+	carried := make(chan wire.WatermarkReply, 1)
+	go func() { carried <- w.carry(ctx, w.ids(), wire.Watermark{}) }()
 	answers := report(ctx, witnesses.clients, w.ids(), wire.Watermark{})
-	if bound, ok := witnesses.bound(answers, held); ok {
+	beyond := <-carried
+	highest := max(highestOf(answers).Version, beyond.Version)
+	if bound, ok := witnesses.bound(answers, held); ok && highest <= bound {
 		return bound, true
 	}
-	pledge := saved.Pledge
-	return held, pledge != nil && pledge.Version == held && highestOf(answers).Version <= held && w.upholds(ctx, *pledge)
+	if pledge := saved.Pledge; pledge != nil && pledge.Version == held && highest <= held && w.upholds(ctx, *pledge) {
+		return held, true
+	}
+	return beyond.Head, beyond.Head >= held
 }
 
 // report gives some witnesses one watermark, and returns the answers that come within askTimeout.

@@ -1,7 +1,9 @@
 package mirror
 
 import (
+	"errors"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -337,11 +339,11 @@ func TestAPeerThatKeepsFailingIsReplacedAsAWitness(t *testing.T) {
 		m := start(t, u.config(), gone.url)
 		m.await(u.publish(files{"file": {1}}))
 		gone.stop()
-		other := start(t, u.config())
-		m.sources.advise([]string{other.url}, nil)
-		for _, want := range [][]string{{gone.url, other.url}, {other.url}} {
+		others := []string{start(t, u.config()).url, start(t, u.config()).url} // which are enough to vouch
+		m.sources.advise(others, nil)
+		for _, want := range [][]string{{gone.url, others[0], others[1]}, others} {
 			time.Sleep(replaceWitnessAfter * 3 / 4)
-			if got := m.witnesses.state().Peers; !slices.Equal(got, want) {
+			if got := m.witnesses.state().Peers; !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
 				t.Errorf("its witnesses are %q, want %q", got, want)
 			}
 		}
@@ -649,7 +651,7 @@ func TestLatestGoesOnWithoutItsPeersWhileEnoughOfTheOriginIsTold(t *testing.T) {
 	}
 }
 
-func TestAHeartbeatEndsTheDoubtOfAMirrorWhoseSpareSourceIsDown(t *testing.T) {
+func TestHeartbeatsEndTheDoubtOfAMirrorWhoseSpareSourceIsDown(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		beat := func() {
 			check(t, u.board.PostHeartbeat(must(u.online.SignHeartbeat(trust.Heartbeat{Repository: "test", Version: 1, KeySeq: 1, Time: time.Now()}))))
@@ -664,9 +666,11 @@ func TestAHeartbeatEndsTheDoubtOfAMirrorWhoseSpareSourceIsDown(t *testing.T) {
 		time.Sleep(time.Minute)
 		m = run(t, must(Open(copyOf(t, c), logTo(t))))
 		time.Sleep(time.Minute)
-		m.expect("/latest", http.StatusServiceUnavailable, nil)
-		beat()
-		time.Sleep(time.Minute)
+		for range 2 {
+			m.expect("/latest", http.StatusServiceUnavailable, nil)
+			beat()
+			time.Sleep(time.Minute)
+		}
 		m.expect("/latest", http.StatusOK, []byte("1\n"))
 	})
 }
@@ -696,5 +700,66 @@ func TestTheRetentionOfWhatLatestNamesBeginsWhenItMovesOn(t *testing.T) {
 		if held := m.store.VersionNumbers(); len(held) != 1 {
 			t.Errorf("after the retention it holds %v", held)
 		}
+	})
+}
+
+func TestAPowerCutSoonAfterTheOriginWentDownCostsNoLatest(t *testing.T) {
+	simulateFleet(t, 1, func(t *testing.T, f *flotilla) {
+		leaf := f.leaves[0]
+		time.Sleep(5 * time.Second)
+		leaf.witnesses.remind() // so that the next is far off
+		time.Sleep(time.Second)
+		for _, node := range f.Nodes {
+			node.Stop()
+		}
+		time.Sleep(remindEvery / 2)
+		cut := copyOf(t, leaf.settings)
+		leaf.stop()
+		leaf.settings = cut
+		leaf.start(t).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestAMirrorWhosePeersHaveGoneGivesItsVersionAfterAReboot(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		gone, other := start(t, u.config()), start(t, u.config())
+		c := u.config()
+		m := start(t, c, gone.url, other.url)
+		m.await(u.publish(files{"file": {1}}))
+		time.Sleep(time.Second)
+		gone.stop()
+		m.sources.advise([]string{other.url}, nil)
+		time.Sleep(replaceNeededAfter + 3*remindEvery)
+		m.stop()
+		u.publish(files{"file": noise(2, 1<<20)})
+		c.DownloadLimit = 1000
+		start(t, copyOf(t, c), other.url).expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
+func TestARestoredMirrorThatSkipsAheadNeverGivesItsBackupsVersion(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		c := u.config()
+		m := start(t, c)
+		m.await(u.publish(files{"file": {1}}))
+		m.stop()
+		backup := copyOf(t, c)
+		m = start(t, c)
+		m.await(u.publish(files{"file": {2}}))
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+		m.stop()
+
+		check(t, errors.Join(os.RemoveAll(c.Data), os.Rename(backup.Data, c.Data))) // the mark stays
+		u.publish(files{"file": {3}})
+		u.refuse(wire.PathWatermark)
+		for range 2 { // and after a restart
+			m = start(t, c)
+			m.await(3)
+			time.Sleep(time.Minute)
+			m.expect("/latest", http.StatusServiceUnavailable, nil)
+			m.stop()
+		}
+		u.intercept.Store(nil)
+		start(t, c).expect("/latest", http.StatusOK, []byte("3\n"))
 	})
 }

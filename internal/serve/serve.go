@@ -200,7 +200,7 @@ func (s *Server) newHandlers() (h handlers) {
 		store: s.Store, board: s.Board, node: s.Node, versions: versions, limits: s.limits,
 		port: s.port, urls: s.urls, fleet: fleet, settings: s.Settings, stopping: s.stopping,
 	}
-	h.watermarks = &watermarkHandler{node: s.Node, byID: map[string]wire.Watermark{}}
+	h.watermarks = &watermarkHandler{node: s.Node, watermarkTable: newWatermarkTable()}
 	h.metrics = newMetrics(s.Registry, h.status)
 	return h
 }
@@ -211,6 +211,7 @@ func (s *Server) newHandlers() (h handlers) {
 func (s *Server) ForPeers(isPublic func(object.ID) bool) *Server {
 	peers := New(Config{IsPublic: isPublic, Store: s.Store, Board: s.Board, Node: s.Node, Logger: s.Logger})
 	peers.public = s
+	peers.watermarks.watermarkTable = s.watermarks.watermarkTable
 	peers.gate.forPeers = true
 	return peers
 }

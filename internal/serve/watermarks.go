@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -14,16 +15,14 @@ import (
 const (
 	maxWatermarks = 16384 // about 2 MB
 	passOnTimeout = 3 * time.Second
+	// A server waits carryTimeout for its sources, and carryPerHop more for each hop that those may add.
+	carryTimeout = time.Second
+	carryPerHop  = 500 * time.Millisecond
 )
 
-// watermarkHandler remembers the watermark of each mirror that reports one. It keeps them
-// only in memory, since a server that has been down may have missed a report.
-// A mirror that nobody remembers merely waits longer after a reboot.
 type watermarkHandler struct {
 	node Node
-
-	mu   sync.Mutex
-	byID map[string]wire.Watermark
+	*watermarkTable
 }
 
 func (h *watermarkHandler) report(w *reply, r *http.Request, _ string) error {
@@ -38,7 +37,37 @@ func (h *watermarkHandler) report(w *reply, r *http.Request, _ string) error {
 	for _, id := range ids {
 		highest = highest.Later(h.raise(id, reported))
 	}
-	return w.sendJSON(r, highest)
+	return w.sendJSON(r, h.carry(r, ids, reported).Merge(wire.WatermarkReply{Watermark: highest}))
+}
+
+// A Carrier is a [Node] that takes watermarks on towards the origin's nodes, which are the only witnesses that
+// a mirror keeps whatever its sources are.
+type Carrier interface {
+	// CarryTo returns the next servers on that way, and whether they are the last.
+	CarryTo(wire.Watermark) (next []*wire.Client, last bool)
+}
+
+// carry passes a report on if it asks for that, and returns what is known further on.
+func (h *watermarkHandler) carry(r *http.Request, ids []string, reported wire.Watermark) (beyond wire.WatermarkReply) {
+	hops, _ := strconv.Atoi(r.URL.Query().Get("hops")) // most have none
+	node, ok := h.node.(Carrier)
+	if !ok || hops <= 0 {
+		return beyond
+	}
+	next, last := node.CarryTo(reported)
+	if hops = min(hops, wire.MaxWatermarkHops) - 1; last {
+		hops = 0
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), carryTimeout+time.Duration(hops)*carryPerHop)
+	defer cancel()
+	var here wire.WatermarkReply
+	var confirming sync.WaitGroup
+	if last && reported.Version == 0 {
+		confirming.Go(func() { here.Head, _ = h.node.Latest(ctx, true) }) // 0 in an outage
+	}
+	beyond = wire.CarryWatermark(ctx, next, hops, ids, reported)
+	confirming.Wait()
+	return beyond.Merge(here)
 }
 
 // A Messenger is a [Node] that passes on watermarks for mirrors that can't reach a witness themselves.
@@ -64,20 +93,31 @@ func (h *watermarkHandler) passOn(w *reply, r *http.Request, to string, ids []st
 	return w.sendJSON(r, highest)
 }
 
+// A watermarkTable has the watermark of each mirror that reports one. It is kept only in memory, since a disk
+// can go back. A mirror that nobody remembers merely waits longer after a reboot.
+type watermarkTable struct {
+	mu   sync.Mutex
+	byID map[string]wire.Watermark
+}
+
+func newWatermarkTable() *watermarkTable {
+	return &watermarkTable{byID: map[string]wire.Watermark{}}
+}
+
 // raise takes a report, and returns the highest under that name.
-func (h *watermarkHandler) raise(id string, reported wire.Watermark) wire.Watermark {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	highest, known := h.byID[id]
+func (t *watermarkTable) raise(id string, reported wire.Watermark) wire.Watermark {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	highest, known := t.byID[id]
 	if highest.Later(reported) == highest {
 		return highest
 	}
-	if !known && len(h.byID) >= maxWatermarks {
-		for other := range h.byID { // any one: the oldest are of mirrors that are off, and need theirs most
-			delete(h.byID, other)
+	if !known && len(t.byID) >= maxWatermarks {
+		for other := range t.byID { // any one: the oldest are of mirrors that are off, and need theirs most
+			delete(t.byID, other)
 			break
 		}
 	}
-	h.byID[strings.Clone(id)] = reported // or it would keep the whole query alive
+	t.byID[strings.Clone(id)] = reported // or it would keep the whole query alive
 	return reported
 }

@@ -10,7 +10,9 @@ State: fixed
 
 **Fix.** A version or a heartbeat that is dated after the start says what the origin's newest version is, whichever source brings it.
 
-**Test.** `TestAHeartbeatEndsTheDoubtOfAMirrorWhoseSpareSourceIsDown`.
+That [gave a wrong answer](restored-mirror-takes-a-bursts-stamp-for-news.md), and was replaced: the live source now carries a question to the origin. The cost below is that of the first fix.
+
+**Test.** `TestASiteWhoseSpareSourceIsDownAsksTheOriginThroughTheOther` and `TestHeartbeatsEndTheDoubtOfAMirrorWhoseSpareSourceIsDown`.
 
 **Cost.** 503 until the next publish or heartbeat, where 0.8.0 took one source's word at once. If the restored machine's clock is set back too, one source's word counts, as in 0.8.0.
 

@@ -17,6 +17,9 @@ const (
 	maxWatermarkIDSize = 64
 )
 
+// MaxWatermarkHops is how many servers may pass a watermark on towards the origin's nodes.
+const MaxWatermarkHops = 4
+
 // A Watermark is the highest version that a mirror has offered, or is about to.
 // Other servers remember it, so that the mirror can tell a reboot from a restored disk.
 type Watermark struct {
@@ -50,10 +53,23 @@ func ParseWatermark(query url.Values) (ids []string, w Watermark, err error) {
 	return ids, w, nil
 }
 
+// A WatermarkReply has the latest report under any of the names, and the zero Watermark if there has been none.
+type WatermarkReply struct {
+	Watermark
+	// Head is the origin's newest version, if a question was carried that far and a quorum confirmed it. Otherwise it is 0.
+	Head uint64 `json:"head,omitempty"`
+}
+
+// Merge adds what another server knows.
+func (r WatermarkReply) Merge(other WatermarkReply) WatermarkReply {
+	return WatermarkReply{r.Later(other.Watermark), max(r.Head, other.Head)}
+}
+
 // ReportWatermark tells the server a mirror's watermark, and returns the highest that it has heard under any of those names.
 // The zero Watermark only asks, and is the answer of a server that has heard none.
 func (c *Client) ReportWatermark(ctx context.Context, ids []string, w Watermark) (highest Watermark, err error) {
-	return c.postWatermark(ctx, url.Values{"id": ids}, w)
+	reply, err := c.postWatermark(ctx, url.Values{"id": ids}, w)
+	return reply.Watermark, err
 }
 
 // PassOnWatermark has a mirror report a watermark to another server, which the caller can't reach.
@@ -63,11 +79,27 @@ func (c *Client) PassOnWatermark(ctx context.Context, to string, ids []string, w
 	return err
 }
 
-func (c *Client) postWatermark(ctx context.Context, query url.Values, w Watermark) (highest Watermark, err error) {
+// CarryWatermark reports to some servers at once, each of which passes that on to its own sources, and so on for that
+// many hops. It merges the replies that come before ctx ends.
+func CarryWatermark(ctx context.Context, to []*Client, hops int, ids []string, w Watermark) (merged WatermarkReply) {
+	replies := make(chan WatermarkReply, len(to))
+	for _, c := range to {
+		go func() {
+			reply, _ := c.postWatermark(ctx, url.Values{"id": ids, "hops": {strconv.Itoa(hops)}}, w) // silence shows nothing
+			replies <- reply
+		}()
+	}
+	for range to {
+		merged = merged.Merge(<-replies)
+	}
+	return merged
+}
+
+func (c *Client) postWatermark(ctx context.Context, query url.Values, w Watermark) (reply WatermarkReply, err error) {
 	query.Set("version", strconv.FormatUint(w.Version, 10))
 	if w.Rising {
 		query.Set("rising", "")
 	}
-	err = c.do(ctx, request{path: PathWatermark, query: query, body: []byte{}, versioned: true}, decodeJSON(&highest, MaxDocument))
-	return highest, err
+	err = c.do(ctx, request{path: PathWatermark, query: query, body: []byte{}, versioned: true}, decodeJSON(&reply, MaxDocument))
+	return reply, err
 }
