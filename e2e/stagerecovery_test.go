@@ -64,3 +64,36 @@ func TestARecoveredStageUndoesNoRevertThatNoServerKept(t *testing.T) {
 	d.wantExit(3, "version 3 has reverted", "slipway stage resume bad; slipway publish --from-stage bad")
 	d.want("2000000002", "slipway stage resume good >&2; slipway publish --from-stage good")
 }
+
+func TestATakedownThatIsRunAgainAfterARecoverySparesAMendedFile(t *testing.T) {
+	for name, steps := range map[string]string{
+		"from the backup":        "slipway takedown x --stage s --reason bad; mend; slipway backup saved; rm $SLIPWAY_KEY.notes",
+		"from the admin's notes": "slipway backup saved; slipway takedown x --stage s --reason bad",
+	} {
+		t.Run(name, func(t *testing.T) {
+			const mend = "mend() { echo mended >out/x; slipway publish out --stage s --overwrite; }; "
+			d := newDisaster(t)
+			d.sh(mend+"mkdir out; echo bad >out/x; slipway publish out --stage s; %s", steps)
+			d.loseDisk()
+			d.recover(true, "Stages kept: s@", "--backup saved --without damaged-files")
+			d.origin.Nodes[0].Start()
+			d.wantExit(3, "may have a mended file", mend+"mend; slipway takedown x --stage s --reason bad")
+		})
+	}
+}
+
+func TestAJobThatIsRunAgainAfterARecoveryUndoesNoRevert(t *testing.T) {
+	const jobs = `named() { rm -rf out job.key; mkdir out; echo bad >out/named; echo log >out/log-$1; slipway grant publisher job-$1 --key ci.key --ttl 1h -o job.key
+			slipway publish out --base $2 --id build-7 --key job.key --state state-$1; }
+		plain() { rm -rf out; mkdir out; echo bad >out/$1; slipway publish out --base $2 --key ci.key --state state-$1-$2; }
+		`
+	d := newDisaster(t)
+	d.sh(jobs + "slipway grant publisher ci -o ci.key; named 1 1; slipway revert 2; plain early 3; slipway revert 4; plain late 5; slipway backup saved")
+	d.loseDisk()
+	d.recover(true, "holds the content of version 6", "--backup saved")
+	d.origin.Nodes[0].Start()
+	d.sh("slipway grant resume ci; slipway revert 6")
+	d.wantExit(2, "which was reverted", jobs+"named 2 1000000002")
+	d.wantExit(1, "which was reverted", jobs+"plain early 1000000002")
+	d.wantExit(1, "which was reverted", jobs+"plain late 1000000002")
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/sequencer"
 	"github.com/harborline/slipway/internal/origin/stage"
-	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -58,15 +57,20 @@ func (p *publication) readPast(ctx context.Context) (reverted bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	reverted, err = p.staged.ReadPast(ctx, current, func() stage.Versions {
-		return view(p.replica, func(s *state.State) stage.Versions {
-			return stage.Versions{Retained: s.Roots(), Reverted: s.Checkpoint().Reverted()}
-		})
-	})
+	reverted, err = p.staged.ReadPast(ctx, current, p.replica.pastVersions)
 	if errors.Is(err, fail.ErrCorrupt) {
 		return false, awaitRepair(err)
 	}
 	return reverted, err
+}
+
+func (r *replica) pastVersions() stage.Versions {
+	known := r.knownHistory()
+	isLost := func(version uint64) bool {
+		kept, _ := known.LastKept(version)
+		return kept != version
+	}
+	return stage.Versions{Retained: known.Roots, Reverted: known.Checkpoint.Reverted(), IsLost: isLost, Returns: known.Returns, Stages: known.Stages}
 }
 
 // awaitDeletions postpones a landing that brings back a file which an uncommitted version deletes. That may be a revert.

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -175,7 +177,7 @@ func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint
 	if err := l.declarePatterns(ctx, mirror, found, admin); err != nil {
 		return err
 	}
-	if err := l.noteMissedIDs(found); err != nil {
+	if err := l.noteMissed(found); err != nil {
 		return err
 	}
 	if err := l.restorePathsOf(ctx, found); err != nil {
@@ -185,10 +187,18 @@ func (l *lateReader) apply(ctx context.Context, mirror string, found *checkpoint
 	return nil
 }
 
-func (l *lateReader) noteMissedIDs(found *checkpoint.Checkpoint) error {
+// noteMissed takes in what may keep a job or a stage from landing twice.
+func (l *lateReader) noteMissed(found *checkpoint.Checkpoint) error {
 	contents, err := found.Contents()
-	for _, command := range view(l.replica, func(s *state.State) []state.Command { return s.MissedIDs(contents.IDs) }) {
-		err = l.gateway.propose(command).Err
+	wanted := l.replica.knownHistory().Wants(trust.Epoch(found.Signed().Version))
+	commands := view(l.replica, func(s *state.State) []state.Command {
+		if !wanted && !s.Heeds(found.Position()) {
+			return s.MissedIDs(contents.IDs)
+		}
+		return append(s.MissedIDs(contents.IDs), s.LateEnds(contents)...)
+	})
+	for _, command := range commands {
+		err = cmp.Or(err, l.gateway.propose(command).Err)
 	}
 	return err
 }

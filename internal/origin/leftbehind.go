@@ -54,8 +54,12 @@ func (n *node) serveLeftStages(_ context.Context, from control.Caller, query lef
 	if !n.fence.Permits(query.Permit, from.Key) {
 		return nil, errNotTheRecovered
 	}
+	stages, err := n.stagesInLog()
+	if err != nil {
+		return nil, err
+	}
 	room := revisionsListed
-	for _, stage := range n.replica.stages().Open {
+	for _, stage := range stages.Open {
 		stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r state.Revision) bool {
 			return stage.Name < query.Stage || (stage.Name == query.Stage && r.Number <= query.After)
 		})
@@ -126,7 +130,11 @@ func (n *node) rescue(ctx context.Context, dataDir string) error {
 	if latest == nil && (!found || slices.Contains(dropped.Tars(dataDir), lost.File(dataDir))) {
 		return nil
 	}
-	staged := len(n.replica.stages().Open) > 0
+	stages, err := n.stagesInLog()
+	if err != nil {
+		return err
+	}
+	staged := len(stages.Open) > 0
 	if !found {
 		n.fence.Release(fence.Release{Staged: staged})
 		return nil
@@ -187,6 +195,22 @@ func (n *node) versionsInLog() (versions []missed.Version, _ error) {
 		}
 	}
 	return versions, nil
+}
+
+// stagesInLog returns the stages with the revisions that aren't known to be committed, for the same reason.
+func (n *node) stagesInLog() (state.Stages, error) {
+	entries, err := n.raft.Unapplied() // one that is applied meanwhile changes nothing a second time
+	var commands []state.Command
+	for _, data := range entries {
+		command, _ := state.DecodeCommand(data) // one that can't be read changes nothing
+		commands = append(commands, command)
+	}
+	if err != nil || !slices.ContainsFunc(commands, func(c state.Command) bool { return c.Staging != nil }) {
+		return n.replica.stages(), err
+	}
+	n.replica.mu.RLock()
+	defer n.replica.mu.RUnlock()
+	return n.replica.state.StagesAfter(commands)
 }
 
 func verdictsIn(entries [][]byte) (verdicts []state.Verdict) {

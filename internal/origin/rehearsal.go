@@ -105,8 +105,10 @@ func (p *publication) openRehearsal(ctx context.Context, found state.Stage) {
 		return
 	}
 	defer p.activity.begin()()
-	if ahead := p.leader.preparer.borrow(ctx, found); ahead != nil {
-		p.rehearsal, _ = p.carry(ctx, ahead, p.gateway.sequencer.Committed())
+	if !found.Precedes(p.replica.head().Version) { // or else more may be known by now of what the recovery lost
+		if ahead := p.leader.preparer.borrow(ctx, found); ahead != nil {
+			p.rehearsal, _ = p.carry(ctx, ahead, p.gateway.sequencer.Committed())
+		}
 	}
 	if p.rehearsal == nil {
 		p.rehearsal, _ = p.rehearse(ctx, found)

@@ -22,7 +22,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -134,6 +133,13 @@ func TestAJobWhoseVersionHasReturnedDoesNotLandAgain(t *testing.T) {
 		testrepo.Must(change{Request: request{Revert: landed.Version}}.Send(t.Context(), client))
 		_, err := job.Send(t.Context(), client)
 		wantRefusal(t, err, "came back in stage returned-3")
+		c.Nodes[1].Stop()
+		c.Nodes[2].Stop()
+		backUpAndLose(t, c, recovered, func() {})
+		meet(recovered)
+		_, err = job.Send(t.Context(), client)
+		wantRefusal(t, err, "came back in stage returned-3")
+
 		job.Name = "job8"
 		testrepo.Must(job.Send(t.Context(), client))
 	})
@@ -569,30 +575,5 @@ func TestRevisionsThatOnlyOldNodesHadReturnAndStopTheRestOfTheirStage(t *testing
 		recovered.Stop()
 		meet(recovered)
 		wantStages(t, client)
-	})
-}
-
-func TestKnownAStageLandsOnlyWithWhatOldNodesAddedToIt(t *testing.T) {
-	simulate(t, 3, func(t *testing.T, c *cluster) {
-		recovered := c.Nodes[0]
-		add := func(added files) {
-			testrepo.Must(change{Request: request{Stage: "build"}, Files: added}.Send(t.Context(), c.Client(c.AdminKey)))
-		}
-		add(files{"first": "kept"})
-		stopAll(c, c.Publish(files{"f": "one"}))
-		testrepo.Must(recoveryOf(c, recovered).Run(t.Context()))
-		c.Nodes[1].Start()
-		c.Nodes[2].Start()
-		add(files{"second": "acknowledged"})
-		c.Nodes[1].Stop()
-		c.Nodes[2].Stop()
-
-		meet(recovered)
-		client := clientOf(c, recovered)
-		var fault error
-		if _, err := resumeAndLand(t, client, wantStages(t, client, "build")[0]); err == nil {
-			fault = errors.New("it has landed without its second revision")
-		}
-		testbug.Known(t, "old-nodes-revisions-never-come-back", fault)
 	})
 }

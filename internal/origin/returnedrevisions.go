@@ -23,6 +23,21 @@ import (
 // revisionsAtOnce keeps them well within a log entry.
 const revisionsAtOnce = 8_000
 
+// awaitOldNodes holds back a stage from before a recovery until each old node has been tried, and those in reach have told all.
+func (p *publication) awaitOldNodes(found state.Stage) error {
+	return view(p.replica, func(s *state.State) error {
+		if !s.AtVersion9() || !found.Precedes(s.Head().Version) {
+			return nil
+		}
+		for _, old := range s.LeftBehind {
+			if asked, _ := p.leader.asked.Load(old.Address); !old.Heard && asked != true {
+				return &control.RetryError{Reason: fmt.Sprintf("the old node %s may have more of the stage, and is being asked; to do without that, stop it", old.Address)}
+			}
+		}
+		return nil
+	})
+}
+
 // stages returns an old node's. One on release 0.8.0 gives none.
 func (n *oldNode) stages(ctx context.Context) (all []state.Stage, _ error) {
 	var query leftStagesQuery

@@ -217,10 +217,10 @@ func (g *stageGroup) commitReturn(ctx context.Context, back *state.Return, earli
 		return g.gateway.propose(state.Command{Staging: &nothing}).Err
 	}
 	g.stages = g.replica.stages()
-	g.name = fmt.Sprint("returned-", back.Version)
+	g.name = fmt.Sprint(state.ReturnedPrefix, back.Version)
 	isUsed := func(r state.Return) bool { return r.Stage == g.name }
 	for n := 2; len(g.stages.Find(g.name).Revisions) > 0 || slices.ContainsFunc(earlier, isUsed); n++ {
-		g.name = fmt.Sprintf("returned-%d.%d", back.Version, n)
+		g.name = fmt.Sprintf("%s%d.%d", state.ReturnedPrefix, back.Version, n)
 	}
 	if err := g.stages.CheckRoom(g.name, len(g.revisions)); err != nil {
 		return err

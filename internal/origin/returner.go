@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/config"
 	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/fence"
@@ -93,13 +94,16 @@ func (r *returner) keepAsking(leader *leaderState, old state.LeftNode) {
 		isMember := func(m consensus.MemberStatus) bool { return peer.ToPublic(m.Member).Address == old.Address }
 		if slices.ContainsFunc(r.members.Status().Members, isMember) {
 			r.report(old.Address, nil)
+			leader.asked.Store(old.Address, true)
 			continue
 		}
 		newest, err := node.list(leader.ctx, math.MaxUint64)
+		leader.asked.Store(old.Address, err != nil || node.hasToldAll())
 		if err != nil { // as is usual
 			continue
 		}
 		err = r.takeFrom(leader, node, newest)
+		leader.asked.Store(old.Address, node.hasToldAll())
 		if r.report(old.Address, err); err != nil {
 			wait = retryReturnAfter
 		}
@@ -108,7 +112,7 @@ func (r *returner) keepAsking(leader *leaderState, old state.LeftNode) {
 
 // takeFrom gets what an old node can give, and tells it so.
 func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.Version) error {
-	r.readCheckpoint(leader.ctx, "http://"+node.Address)
+	node.checkpointRead = r.readCheckpoint(leader.ctx, "http://"+node.Address) || node.checkpointRead
 	pool := poolOf(node.reader())
 	if damaged, _ := r.replica.store.Damaged(); len(damaged) > 0 {
 		if err := transfer.RepairOnce(leader.ctx, r.replica.store, pool, damaged, r.replica.log); err != nil && replication.Refusals(err) == 0 {
@@ -166,14 +170,16 @@ func checkNoneLeftOut(count int) error {
 	return fmt.Errorf("it could not give %d files or folders", count)
 }
 
-// readCheckpoint has an old node's revocations and takedowns come into force, as a mirror's do.
-func (r *returner) readCheckpoint(ctx context.Context, url string) {
+// readCheckpoint has an old node's revocations and takedowns come into force, as a mirror's do. It reports whether they are already.
+func (r *returner) readCheckpoint(ctx context.Context, url string) (done bool) {
 	ctx, cancel := context.WithTimeout(ctx, peer.Timeout)
 	defer cancel()
 	client := r.replica.peers.Public([]string{url})
 	defer client.CloseIdleConnections()
 	note, _ := wire.NewClient(url, client).CheckpointNote(ctx) // asked again next time
 	r.late.consider(url, evidence{checkpoint: note})
+	signed, _ := r.replica.keys().OpenCheckpoint(note) // or there is none to wait for
+	return !r.late.wants(checkpoint.PositionOf(signed.Checkpoint))
 }
 
 func poolOf(source fetch.Source) *fetch.Pool {
@@ -189,7 +195,8 @@ type oldNode struct {
 	transport *http.Transport
 	control   *control.Client
 
-	stagesTaken time.Time
+	checkpointRead bool
+	stagesTaken    time.Time
 	// revisionsLeftOut were damaged there then.
 	revisionsLeftOut int
 }
@@ -199,6 +206,9 @@ func (r *returner) dial(old state.LeftNode) *oldNode {
 	transport.TLSClientConfig = r.toOldNodes
 	return &oldNode{LeftNode: old, returner: r, transport: transport, control: control.NewPeer(old.Address, transport, peer.Timeout)}
 }
+
+// hasToldAll reports whether the origin knows what the node did to the stages.
+func (n *oldNode) hasToldAll() bool { return n.checkpointRead && !n.stagesTaken.IsZero() }
 
 func (n *oldNode) close() {
 	n.control.Close()

@@ -167,6 +167,9 @@ func (p *publication) openLanding(ctx context.Context) error {
 	if err := view(p.replica, func(s *state.State) error { return s.CheckLanding(p.landing) }); err != nil {
 		return err
 	}
+	if err := p.awaitOldNodes(found); err != nil {
+		return err
+	}
 	var rehearsing sync.WaitGroup
 	defer rehearsing.Wait()
 	rehearsing.Go(func() { p.openRehearsal(ctx, found) })

@@ -127,7 +127,10 @@ func (s *adminService) refuseMended(ctx context.Context, request control.Takedow
 			"and it may have a mended file now; to take that down too, give %s", inForce[earlier], request.Path, request.Flag())
 	}
 	given := view(s.replica, func(current *state.State) object.ID {
-		order, _ := current.OrderFor(control.Path(resolved))
+		order, found := current.OrderFor(control.Path(resolved))
+		if !found { // the admin's notes have a path as it was named
+			order, _ = current.OrderFor(request.Path)
+		}
 		return order.File
 	})
 	if err := refuseAny(given); err != nil || request.Stage.Name != "" {

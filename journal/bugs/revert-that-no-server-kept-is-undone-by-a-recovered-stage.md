@@ -1,6 +1,6 @@
 # A revert that no server kept is undone by a recovered stage
 
-State: fixed, for reverts that 0.9.0 has made
+State: fixed
 
 **Found by** the model that fixed [a recovered stage that undoes a revert](recovered-stage-undoes-a-revert.md), by reading. Another later ran it on the real programs.
 
@@ -20,4 +20,13 @@ State: fixed, for reverts that 0.9.0 has made
 
 **Cost.** A new section of the checkpoint, `b`, from cluster version 7 on: at most 10,000 records, and 100 for one revert. Older servers pass it on unread.
 
-**What remains.** Reverts from before the upgrade, and those that 10,000 later paths have pushed out, are still unknown after such a recovery.
+## Reverts that the ring lacks
+
+It has none from before the upgrade, none that 10,000 later paths have pushed out, and none of versions that came with no believed checkpoint. Those were still undone.
+
+**Fix.** By another model. Where the ring can't vouch for a gap, the first option above applies: every new file of the stage conflicts. That needs no new record. A revision with a `Before` was made under 0.9.0, so the ring was kept from then on, and so it was from its first entry.
+For versions with no checkpoint, `recover` adds an entry that stands for any path.
+
+**Test.** `TestAGapWhoseRevertsTheCheckpointMayLackCountsAgainstEveryNewFile` and `TestVersionsOfWhichNothingIsFoundMayHaveRevertedAnything`.
+
+**Cost.** If an origin on 0.8.0 is recovered, and no server has some version since its backup, its stages land only with `--overwrite`. The message says so.

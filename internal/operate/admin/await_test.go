@@ -36,12 +36,8 @@ func nodeWithCurrentFleet(t *testing.T, leads bool, head uint64, keyList []byte)
 }
 
 func TestAWaitFailsForAVersionThatARecoveryWentOnWithout(t *testing.T) {
-	newKey := func(name string) trust.Signer {
-		secret, _, err := trust.GenerateKey(name)
-		return must(trust.NewSigner(must(secret, err)))
-	}
-	root, first := newKey("root"), trust.FirstKeyList("test", newKey("lost").Public())
-	recovered := first.Recover(newKey("new").Public(), 1)
+	root, first := testSigner("root"), trust.FirstKeyList("test", testSigner("lost").Public())
+	recovered := first.Recover(testSigner("new").Public(), 1)
 	head := recovered.Current().First
 	node := nodeWithCurrentFleet(t, true, head, must(root.SignKeyList(recovered)))
 	repo := config.Repo{Name: "test", RootKey: root.Public(), KeyList: string(must(root.SignKeyList(first))), Origins: []string{node.Listener.Addr().String()}}
@@ -59,6 +55,11 @@ func TestAWatchGoesByOriginURLsThatLeadToAFollower(t *testing.T) {
 	if got, err := AwaitReached(ctx, repo, 0.9, 1, time.Minute, slog.Default()); got != 2 {
 		t.Errorf("got %d, %v", got, err)
 	}
+}
+
+func testSigner(name string) trust.Signer {
+	secret, _, err := trust.GenerateKey(name)
+	return must(trust.NewSigner(must(secret, err)))
 }
 
 func must[T any](value T, err error) T {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/mod/semver"
+
 	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -19,6 +21,8 @@ const (
 	// mirrorsAsked are polled at once, every mirroredPoll.
 	mirrorsAsked = 16
 	mirroredPoll = 100 * time.Millisecond
+	// oldMirrorSaves is twice as long as a mirror on release 0.7.0 puts off saving a checkpoint.
+	oldMirrorSaves = 2 * time.Second
 )
 
 // AwaitMirrored waits until a listed mirror has saved the origin's checkpoint, so that what the admin has
@@ -45,7 +49,7 @@ func (a *Admin) AwaitMirrored(ctx context.Context, wait time.Duration) (name str
 	}
 	mirrors := trust.Shuffle(slices.DeleteFunc(newest.mirrors, revoked), rand.ExpFloat64)
 	return firstOf(ctx, mirrors[:min(len(mirrors), mirrorsAsked)], func(ctx context.Context, m trust.Mirror) (string, error) {
-		for mirror := wire.NewClient(m.URL, client); !hasCheckpoint(ctx, mirror, newest.chain, newest.at); {
+		for mirror := wire.NewClient(m.URL, client); !hasSaved(ctx, mirror, newest); {
 			if !delay.For(ctx, mirroredPoll) {
 				return "", ctx.Err()
 			}
@@ -90,7 +94,19 @@ func (a *Admin) readNews(ctx context.Context, node *wire.Client) (originNews, er
 	return originNews{chain, head.Checkpoint, list.Mirrors}, err
 }
 
-// hasCheckpoint reports whether a mirror has saved the checkpoint at a position, or a later one.
+// hasSaved reports whether a mirror has saved the origin's checkpoint. One from before release 0.8.0
+// also shows what it has yet to save, and so must still have that once it has had time to.
+func hasSaved(ctx context.Context, mirror *wire.Client, newest originNews) bool {
+	if !hasCheckpoint(ctx, mirror, newest.chain, newest.at) {
+		return false
+	}
+	if status, _ := mirror.Status(ctx); semver.Compare("v"+status.Release, "v0.8.0") >= 0 { // or it may be older
+		return true
+	}
+	return delay.For(ctx, oldMirrorSaves) && hasCheckpoint(ctx, mirror, newest.chain, newest.at)
+}
+
+// hasCheckpoint reports whether a mirror shows the checkpoint at a position, or a later one, when it is asked for its saved one.
 func hasCheckpoint(ctx context.Context, mirror *wire.Client, chain *trust.Chain, at checkpoint.Position) bool {
 	note, err := mirror.SavedCheckpointNote(ctx)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
@@ -29,6 +30,8 @@ type Notes struct {
 	Orders  []trust.Order    `json:"orders"`
 	Revoked []string         `json:"revoked,omitempty"` // keys, or their hashes
 	Tags    []checkpoint.Tag `json:"tags,omitempty"`
+	// Paths are those that takedowns have named.
+	Paths []state.OrderedPath `json:"paths,omitempty"`
 	// Revoking are the keys whose revocation was asked for, and never confirmed, with their names.
 	Revoking map[string]string `json:"revoking,omitempty"`
 }
@@ -71,14 +74,19 @@ func editNotes(file, rootKey string, edit func(*Notes) error) error {
 	return durable.WriteJSON(file, notes)
 }
 
-// noteOrders copies the origin's orders.
-func (a *Admin) noteOrders(ctx context.Context) {
+// noteOrders copies the origin's orders, and adds any paths.
+func (a *Admin) noteOrders(ctx context.Context, paths ...state.OrderedPath) {
 	a.note(func(notes *Notes) error {
 		report, err := control.ReadTakedowns.Do(ctx, a.origin, control.None{})
 		if err != nil {
 			return err
 		}
 		notes.Orders = append(report.Orders, lostOrders(report.Orders, notes.Orders)...)
+		for _, path := range paths {
+			if !slices.Contains(notes.Paths, path) {
+				notes.Paths = append(notes.Paths, path)
+			}
+		}
 		return nil
 	})
 }

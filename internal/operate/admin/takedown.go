@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -24,7 +25,7 @@ func (a *Admin) TakeDown(ctx context.Context, request control.Takedown) (trust.O
 	if err != nil {
 		return order, err
 	}
-	a.noteOrders(ctx)
+	a.noteOrders(ctx, state.OrderedPath{Path: request.Path, File: order.File})
 	return order, a.countersign(ctx, checkpoint.OrderSubject(order))
 }
 

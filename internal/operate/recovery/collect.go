@@ -177,7 +177,7 @@ func (r *run) addFiles(e *plan.Evidence) (err error) {
 	for _, notes := range all {
 		var account plan.Account
 		account.Takedowns.Orders = notes.Orders
-		account.Tags = notes.Tags
+		account.Tags, account.NotedPaths = notes.Tags, notes.Paths
 		for _, key := range notes.Revoked {
 			account.Grants = append(account.Grants, checkpoint.Grant{Key: checkpoint.HashKey(key), State: checkpoint.Revoked})
 		}

@@ -41,6 +41,14 @@ type Unseen struct {
 	Change bool
 	// Lost says that versions of which nothing is known may have done either.
 	Lost bool
+	Ended
+}
+
+// Ended is what has become of the last revision to name a path, in a history that a recovery lost.
+type Ended struct {
+	Dropped bool
+	// LandedIn, unless 0, is a version that has come back.
+	LandedIn uint64
 }
 
 // A Naming says which revisions name a path.

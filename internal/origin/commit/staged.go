@@ -3,6 +3,7 @@ package commit
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
@@ -90,6 +91,13 @@ func (t *transaction) heedUnseen(ctx context.Context, c manifest.Change, unseen 
 		}
 		err = refuse(fail.ErrConflict, "conflict: nothing was published, because version %d %s %q since it was staged; take it out with stage remove, "+
 			"or to bring it back stage it again with the newest --base, or land with --overwrite", unseen.Revert, did, c.Path)
+	case unseen.Ended != Ended{} && !held.Same(c.New) && (isLeaf(c.New) || isLeaf(held)):
+		did := "was dropped"
+		if !unseen.Dropped {
+			did = fmt.Sprintf("landed in version %d, whose changes have since come back", unseen.LandedIn)
+		}
+		err = refuse(fail.ErrConflict, "conflict: nothing was published, because the recovery missed that the staged change of %q %s; "+
+			`run "slipway stage drop %s", or take it out with stage remove, or stage it again, or land with --overwrite`, c.Path, did, t.FromStage.Name)
 	case replaces && unseen.Change:
 		return manifest.Entry{}, nil
 	case (bringsBack || replaces) && unseen.Lost && *doubt == nil:

@@ -67,7 +67,7 @@ type Landing interface {
 	// ReadThrough returns the last revision that it has taken in.
 	ReadThrough() uint64
 	// ReadPast takes in the versions since the stage began, and reports whether one that it hadn't read may have reverted a path that lands.
-	// It calls versions only if the audit log has lost some.
+	// It calls versions only if the audit log has lost some, or the stage is older than a recovery.
 	ReadPast(ctx context.Context, now state.Record, versions func() Versions) (reverted bool, _ error)
 }
 

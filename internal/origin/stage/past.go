@@ -35,12 +35,18 @@ type past struct {
 	unkept map[uint64]moment
 	// lost is the last version whose act is damaged or was never found, and whose tree has gone.
 	lost moment
+	// ended has the revisions that have ended in what a recovery missed, by number.
+	ended map[uint64]commit.Ended
 }
 
 // Versions is what is known of them outside the audit log.
 type Versions struct {
 	Retained []trust.SignedRoot
 	Reverted []checkpoint.Reverted
+	// IsLost reports whether a recovery has left a version out.
+	IsLost  func(version uint64) bool
+	Returns []state.Return
+	Stages  state.Stages
 }
 
 // A moment is a version, with the stage's first revision that follows it in the audit log.
@@ -51,7 +57,7 @@ type moment struct {
 
 func newPast(o Objects, stage state.Stage) *past {
 	return &past{
-		objects: o, stage: stage, unkept: map[uint64]moment{},
+		objects: o, stage: stage, unkept: map[uint64]moment{}, ended: map[uint64]commit.Ended{},
 		reverted: map[pathHash]moment{}, changed: map[pathHash]moment{}, landed: map[pathHash]moment{},
 	}
 }
@@ -78,6 +84,7 @@ func (p *past) unseenBy(h history) (unseen commit.Unseen) {
 	}
 	unseen.Change = h.undated && isUnseen(p.changed[path])
 	unseen.Lost = (h.undated || h.Old.Kind == manifest.Absent) && isUnseen(p.lost)
+	unseen.Ended = p.ended[h.Last]
 	return unseen
 }
 
@@ -130,6 +137,9 @@ func (p *past) read(ctx context.Context, now state.Record, versions func() Versi
 	if gap != nil {
 		newest = max(newest, p.readVersions(ctx, versions(), from, *gap))
 	}
+	if !p.isRead && p.stage.Precedes(newest) {
+		p.readLost(versions())
+	}
 	p.isRead, p.through = true, newest
 	return nil
 }
@@ -143,6 +153,7 @@ func (p *past) ownRevision(subject string) (number uint64, own bool) {
 
 // noteAct reports whether the log has all that matters of a version.
 func (p *past) noteAct(act record.Hashed[pathHash], at moment) (known bool, _ error) {
+	at.unsure = at.unsure || p.landsReturned(act.Act)
 	reverts := act.Action == control.Reverted || at.unsure
 	if act.Action == control.Recovered || (!reverts && !p.hasEnded()) {
 		return true, nil
@@ -182,7 +193,7 @@ func keepLater(in map[pathHash]moment, path pathHash, at moment) {
 
 // readVersions compares the trees of the versions that the log lacks, from one and before another, and returns the last.
 // Any deletion among them may have been a revert. Those that a recovery has adopted and no server had are held
-// against the stage only for what the checkpoint says that they reverted: mirrors skip versions, so nearly every stage would be refused.
+// against the stage only for what the checkpoint says that they reverted, if it can tell: mirrors skip versions, so nearly every stage would be refused.
 func (p *past) readVersions(ctx context.Context, known Versions, from uint64, before moment) (last uint64) {
 	roots := known.Retained
 	if len(roots) == 0 {
@@ -203,7 +214,8 @@ func (p *past) readVersions(ctx context.Context, known Versions, from uint64, be
 		}
 		isKnown := i >= 0 && roots[i].Version == at.version && (roots[i].Parent.IsZero() || roots[i].Parent == parent.ID())
 		if !isKnown || !p.noteChanges(manifest.Diff(ctx, p.objects.Store.Nodes(), parent.Tree, roots[i].Tree), at) {
-			if mayBeAny := p.noteUnkept(known.Reverted, from, at); at.version > p.lost.version && (!before.unsure || mayBeAny) {
+			mayBeAny := p.noteUnkept(known.Reverted, from, at) || !p.listsRevertsFrom(known, from)
+			if at.version > p.lost.version && (!before.unsure || mayBeAny) {
 				p.lost = at
 			}
 			break

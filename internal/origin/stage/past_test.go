@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -87,12 +88,52 @@ func TestARevertThatOnlyTheCheckpointTellsOfIsNotUndone(t *testing.T) {
 		{Version: 3, Path: other}: {}, {Version: 1, Path: own}: {}, {Version: 1}: {}, {Version: trust.EpochSize + 2}: {},
 	} {
 		p := newPast(o, state.Stage{Name: "s", Opened: 1, Last: 1, Revisions: []state.Revision{revision}})
-		known := Versions{Retained: []trust.SignedRoot{{Root: trust.Root{Version: 4, Parent: object.Sum(nil)}}}, Reverted: []checkpoint.Reverted{revert}}
+		known := afterAGap(revert)
 		if err := p.read(t.Context(), now, func() Versions { return known }); err != nil {
 			t.Fatal(err)
 		}
 		if got := p.unseenBy(history{Change: link("f", "bad"), accepted: acceptanceOf(revision)}); got != want {
 			t.Errorf("with %+v, got %+v", revert, got)
+		}
+	}
+}
+
+// afterAGap is what a recovery leaves that has kept version 4, and none of the trees before it.
+func afterAGap(reverted ...checkpoint.Reverted) Versions {
+	return Versions{
+		Retained: []trust.SignedRoot{{Root: trust.Root{Version: 4, Parent: object.Sum(nil)}}}, Reverted: reverted,
+		IsLost: func(uint64) bool { return false },
+	}
+}
+
+func TestAGapWhoseRevertsTheCheckpointMayLackCountsAgainstEveryNewFile(t *testing.T) {
+	o := Objects{Store: testrepo.Must(store.Open(t.TempDir(), store.Options{NoReserve: true}))}
+	defer o.Store.Close()
+	now := state.Record{Pending: []state.Entry{
+		{Act: control.Act{Action: control.Staged, Subject: "s@1"}},
+		{Act: control.Act{Action: control.Published, Version: 2, ID: "logged"}},
+		{Act: control.Act{Action: control.Published, Version: 4, PathsUnknown: true}},
+		{Act: control.Act{Action: control.Recovered, Version: trust.EpochSize + 1}},
+	}}
+	full := slices.Repeat([]checkpoint.Reverted{{Version: 4, Path: 1}}, checkpoint.Recent)
+	for name, c := range map[string]struct {
+		before   uint64
+		reverted []checkpoint.Reverted
+		wantLost bool
+	}{
+		"staged under 0.9.0":                 {before: 2},
+		"staged under 0.8.0":                 {wantLost: true},
+		"upgraded before the gap":            {reverted: []checkpoint.Reverted{{Version: 2, Path: 1}}},
+		"upgraded within the gap":            {reverted: []checkpoint.Reverted{{Version: 4, Path: 1}}, wantLost: true},
+		"later reverts have pushed some out": {before: 2, reverted: full, wantLost: true},
+	} {
+		revision := state.Revision{Number: 1, Before: c.before}
+		p := newPast(o, state.Stage{Name: "s", Opened: 1, Last: 1, Revisions: []state.Revision{revision}})
+		if err := p.read(t.Context(), now, func() Versions { return afterAGap(c.reverted...) }); err != nil {
+			t.Fatal(err)
+		}
+		if got := p.unseenBy(history{Change: link("f", "bad"), accepted: acceptanceOf(revision)}); got != (commit.Unseen{Lost: c.wantLost}) {
+			t.Errorf("%s: got %+v", name, got)
 		}
 	}
 }

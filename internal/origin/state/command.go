@@ -68,6 +68,8 @@ type Command struct {
 
 	// MissedIDs is as from [State.MissedIDs]. It needs [Version9].
 	MissedIDs map[string]uint64 `json:"missed_ids,omitempty"`
+	// LateEnds is as from [State.LateEnds]. It needs [Version9].
+	LateEnds *LateEnds `json:"late_ends,omitempty"`
 	// Second needs [Version9].
 	Second *Second `json:"second,omitempty"`
 	// MidStep goes with publishes of which mirrors aren't told yet, and EndStep tells them.

@@ -8,14 +8,14 @@ import (
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// An orderedPath is where the admin found a file that it took down. An order doesn't say, since it is public.
-type orderedPath struct {
+// An OrderedPath is where the admin found a file that it took down. An order doesn't say, since it is public.
+type OrderedPath struct {
 	Path control.Path `json:"path"`
 	File object.ID    `json:"sha256"`
 }
 
 func (s *State) noteOrderedPath(t Takedown) {
-	if noted := (orderedPath{t.Path, t.Order.File}); s.AtVersion9() && t.Path != "" && !slices.Contains(s.OrderedPaths, noted) {
+	if noted := (OrderedPath{t.Path, t.Order.File}); s.AtVersion9() && t.Path != "" && !slices.Contains(s.OrderedPaths, noted) {
 		s.OrderedPaths = append(s.OrderedPaths, noted)
 	}
 }

@@ -228,6 +228,7 @@ func (s *State) restoreRequests(r Recover) {
 			q.restore(id, decision{Version: numberOf(id.Version), Made: id.Made})
 		}
 	}
+	q.restoreDigests(r.Unmirrored.Digests, numberOf)
 }
 
 // SurvivedRecoveries reports whether every recovery since a version has kept its number and all its files.

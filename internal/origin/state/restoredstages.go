@@ -34,7 +34,7 @@ func (all Stages) Restore(stage Stage) (_ Stages, name string, _ error) {
 func (s *State) restoreStages(kept Stages) {
 	logged := s.Staged
 	// Lost revisions had numbers that nothing records, so all go on in a fresh range, as versions do.
-	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First, OpenNames: kept.OpenNames}
+	s.Staged = Stages{Open: slices.Clone(kept.Open), Floor: s.chain.Latest().Current().First, OpenNames: kept.OpenNames, LostEndings: kept.LostEndings}
 	for i := range s.Staged.Open {
 		stage := &s.Staged.Open[i]
 		stage.Last, stage.Revisions = s.Staged.Floor, slices.Clip(stage.Revisions)

@@ -32,7 +32,7 @@ func (s *State) MissedIDs(found []checkpoint.ID) (commands []Command) {
 }
 
 func (s *State) noteMissedIDs(versions map[string]uint64) {
-	if s.Requests.Missed == nil {
+	if s.Requests.Missed == nil && len(versions) > 0 {
 		s.Requests.Missed = map[string]uint64{}
 	}
 	maps.Copy(s.Requests.Missed, versions)

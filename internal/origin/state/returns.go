@@ -9,8 +9,12 @@ import (
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
-// maxReturns is how many of the latest returns are remembered.
-const maxReturns = 1000
+const (
+	// maxReturns is how many of the latest returns are remembered.
+	maxReturns = 1000
+	// ReturnedPrefix begins the name of a stage of returned versions.
+	ReturnedPrefix = "returned-"
+)
 
 // A LeftNode is an origin node of a cluster that a recovery replaced.
 type LeftNode struct {
@@ -74,6 +78,22 @@ func (s *State) noteReturn(g Staging) {
 		s.setStage(stage)
 		s.Staged.markOpen(stage.Name, true)
 	}
+}
+
+// StagesAfter returns the stages as some more commands would leave them.
+func (s *State) StagesAfter(commands []Command) (Stages, error) {
+	snapshot, err := s.Snapshot()
+	if err != nil {
+		return Stages{}, err
+	}
+	after, err := Restore(s.chain.Through(1), snapshot, s.roots...)
+	if err != nil {
+		return Stages{}, err
+	}
+	for _, c := range commands {
+		after.Apply(c)
+	}
+	return after.Staged, nil
 }
 
 // Lacking returns an old node's stages with only the revisions that are neither staged here nor known to have ended.

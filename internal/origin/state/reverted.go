@@ -54,6 +54,11 @@ func (r *decision) madeVersion() uint64 {
 	return r.Version
 }
 
+// isIdle reports whether the request made a revision that only repeated what was there.
+func (r *decision) isIdle() bool {
+	return r.Staged != nil && r.Counts == Counts{} && len(r.Reverted) == 0
+}
+
 // Reverted says in which folders, if any, a version has been undone.
 type Reverted struct {
 	Version uint64
@@ -70,8 +75,7 @@ func (r Reverted) Covers(c manifest.Change) bool {
 // FindReverted tells of the last request with a digest that made a version.
 func (s *State) FindReverted(digest string) Reverted {
 	for _, r := range slices.Backward(s.Requests.Decisions) {
-		idle := r.Staged != nil && r.Counts == Counts{} && len(r.Reverted) == 0 // a revision that only repeated what was there
-		if r.Made && r.Digest == digest && !idle {
+		if r.Made && r.Digest == digest && !r.isIdle() {
 			return Reverted{r.madeVersion(), r.Reverted}
 		}
 	}

@@ -35,6 +35,8 @@ type Stages struct {
 	Landed []Landed `json:"landed,omitempty"`
 	// OpenNames are the names that are no embargo, sorted, from [Version8] on.
 	OpenNames []string `json:"open_names,omitempty"`
+	// LostEndings are those of histories that recoveries have lost, from [Version9] on. See lateends.go.
+	LostEndings []checkpoint.Ending `json:"lost_endings,omitempty"`
 }
 
 // Landed says that a version has taken in a stage's revisions from First to Last.
@@ -88,6 +90,12 @@ func (s Stage) IsPrepared() bool { return s.IsPreparedAt(s.Last) }
 // IsPreparedAt is IsPrepared for the revisions up to one.
 func (s Stage) IsPreparedAt(last uint64) bool {
 	return len(s.Revisions) > 0 && s.Prepared.First == s.Revisions[0].Number && s.Prepared.Last == last
+}
+
+// Precedes reports whether the stage has changes from before the recovery that led to a version.
+func (s Stage) Precedes(version uint64) bool {
+	first := s.Revisions[0]
+	return trust.Epoch(cmp.Or(first.Before, first.Number)) < trust.Epoch(version)
 }
 
 // latestStamp returns the latest that a prepared tree gives to a file, or 0.

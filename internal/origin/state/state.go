@@ -48,7 +48,7 @@ type stored struct {
 	LostIDs  lostIDs            `json:"lost_ids,omitzero"`
 	// Lapses counts the keys that have lapsed, from [Version9] on.
 	Lapses       uint64        `json:"lapses,omitempty"`
-	OrderedPaths []orderedPath `json:"ordered_paths,omitempty"`
+	OrderedPaths []OrderedPath `json:"ordered_paths,omitempty"`
 	// StageMarks counts the commands that have opened or closed a stage's name, from [Version9] on.
 	StageMarks uint64 `json:"stage_marks,omitempty"`
 	// LeftBehind are the nodes that recoveries have replaced, and Returns what they and mirrors have given back, oldest first.
@@ -154,6 +154,8 @@ func (s *State) execute(c Command) Result {
 		err = s.second(c.By, *c.Second)
 	case c.MissedIDs != nil:
 		s.noteMissedIDs(c.MissedIDs)
+	case c.LateEnds != nil:
+		s.takeLateEnds(*c.LateEnds)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
 	case c.Renew != "":

@@ -130,6 +130,8 @@ type Account struct {
 	Unmirrored *state.Unmirrored
 	// Earlier has a backup's last copies of those parts of Unmirrored that it failed to fetch.
 	Earlier state.Unmirrored
+	// NotedPaths are only in the admin's notes.
+	NotedPaths []state.OrderedPath
 }
 
 // AccountOf decodes a checkpoint.

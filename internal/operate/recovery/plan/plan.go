@@ -120,6 +120,8 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 		return Plan{}, err
 	}
 	d.mergeIDs()
+	d.mergeDigests()
+	d.mergeOrderedPaths()
 	d.chooseTime()
 	d.describeFirstCheckpoint()
 	d.mergeDeclarations()

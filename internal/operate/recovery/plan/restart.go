@@ -47,14 +47,25 @@ func (d *decision) describeFirstCheckpoint() {
 }
 
 // mergeReverted returns what the kept versions are known to have reverted, for the stages that are older than those.
+// Versions of which it has neither a tree nor a believed checkpoint may have reverted anything.
 func (d *decision) mergeReverted() (all []checkpoint.Reverted) {
+	var listed uint64
 	for _, w := range d.witnessesAndLog() {
 		descent := d.descentFrom(w.Versions)
+		if w.believed {
+			listed = max(listed, descent.Through)
+		}
 		for _, r := range w.Reverted {
 			if w.believed && descent.Of(r.Version) != state.Dropped {
 				all = append(all, r)
 			}
 		}
+	}
+	for _, root := range d.plan.Adopted {
+		if root.Version > listed+1 {
+			all = append(all, checkpoint.Reverted{Version: root.Version, Path: checkpoint.AnyPath})
+		}
+		listed = max(listed, root.Version)
 	}
 	slices.SortFunc(all, func(a, b checkpoint.Reverted) int {
 		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Path, b.Path))

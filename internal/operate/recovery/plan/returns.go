@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/origin/state"
@@ -11,7 +12,10 @@ import (
 // It forgets a return whose stage loses a revision, so that its versions are fetched again.
 func (d *decision) mergeReturns(saved []Account, ended endings) {
 	kept := &d.plan.Unmirrored
+	kept.MissedIDs = map[string]uint64{}
 	for _, a := range saved {
+		maps.Copy(kept.MissedIDs, a.Unmirrored.MissedIDs)
+		kept.Stages.AddLostEndings(a.Unmirrored.Stages.LostEndings)
 		for _, node := range a.Unmirrored.LeftBehind {
 			if !slices.ContainsFunc(kept.LeftBehind, func(n state.LeftNode) bool { return n.Address == node.Address }) {
 				kept.LeftBehind = append(kept.LeftBehind, node)

@@ -209,3 +209,15 @@ func TestLostRevisionsAreCountedEvenUnderEmbargo(t *testing.T) {
 		"the lost ones have too": {onBackup(saved).withMirror(later.landed(0), 2), "0"},
 	}.check(t, func(p plan.Plan, _ origin) string { return fmt.Sprint(p.LostRevisions) })
 }
+
+func TestVersionsOfWhichNothingIsFoundMayHaveRevertedAnything(t *testing.T) {
+	backup := newOrigin(true).publish()
+	lost := backup.clone().publish().publish().publish()
+	anything := []checkpoint.Reverted{{Version: 3, Path: checkpoint.AnyPath}}
+	if got := onBackup(backup).withOldMirror(lost, 3, 4).recovered(t).Checkpoint().Reverted(); !slices.Equal(got, anything) {
+		t.Errorf("with no checkpoint, the reverts are %v", got)
+	}
+	if got := onBackup(backup).withMirror(lost, 3, 4).recovered(t).Checkpoint().Reverted(); len(got) > 0 {
+		t.Errorf("with a checkpoint, the reverts are %v", got)
+	}
+}
