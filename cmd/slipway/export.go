@@ -43,6 +43,7 @@ place of a path, so that each transfer gets one version however long it runs.`,
 	cmd.Flags().BoolVar(&o.LeaveOuterModules, "leave-outer-modules", false, "with --adopt: go on though rsync modules above the copy will have only a symlink in its place")
 	cmd.Flags().IntVar(&o.Trees, "trees", export.DefaultTrees, "keep at most `N` trees, and skip versions while none is free")
 	cmd.Flags().Var(&grace, "grace", "leave a tree as it is for this long after it goes out of service")
+	cmd.Flags().StringVar(&o.Key, "report-key", "", "check in with the key in this `file`, from \"slipway grant export\", so that takedowns report on this export")
 	refuseRepeats(cmd, "adopt", "prefix")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		o.Dir = args[0]

@@ -22,13 +22,14 @@ func newGrantCommand() *cobra.Command {
 	var ttl units.Duration
 	var file string
 	cmd := &cobra.Command{
-		Use:   "grant publisher|mirror|redirector|registrar|auditor NAME -o FILE",
-		Short: "Make a key for a publisher, a mirror, a redirector, a registrar or an auditor",
+		Use:   "grant publisher|mirror|redirector|export|registrar|auditor NAME -o FILE",
+		Short: "Make a key for a publisher, a mirror, a redirector, an export, a registrar or an auditor",
 		Long: `Make a key, and put it into force.
 
 A registrar may only grant and revoke mirrors. An auditor may only read the
 audit log and take backups, which have every stage. Both may list keys.
-A redirector's key is a mirror's, with which it checks in as a cache does.
+A redirector's or an export's key is a mirror's, with which it checks in as a
+cache does.
 
 A publisher's key can grant a key for one job, with --ttl. That key is named
 PUBLISHER/NAME, can do no more than its maker's, and is revoked with it.`,
@@ -36,11 +37,11 @@ PUBLISHER/NAME, can do no more than its maker's, and is revoked with it.`,
   slipway grant publisher job-4711 --key arm-builder.key --add-only --ttl 1h -o job.key
   slipway grant mirror uni-oslo -o uni-oslo.key`,
 		Args:      cobra.ExactArgs(2),
-		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror), "redirector", string(credential.Registrar), string(credential.Auditor)},
+		ValidArgs: []string{string(credential.Publisher), string(credential.Mirror), "redirector", "export", string(credential.Registrar), string(credential.Auditor)},
 		RunE: permitted(control.MayGrant, func(cmd *cobra.Command, a *admin.Admin, args []string) error {
 			role := args[0]
 			keyRole := credential.Role(role)
-			if role == "redirector" {
+			if role == "redirector" || role == "export" {
 				keyRole = credential.Mirror
 			}
 			name := a.FullName(args[1])

@@ -21,7 +21,7 @@ func init() { register(newTakedownCommand) }
 // complianceWait is how long a takedown waits for the servers that are in touch.
 const complianceWait = time.Minute
 
-const uncounted = `not counted: exports, and mirrors, caches and redirectors with no key, which obey once they hear of it
+const uncounted = `not counted: mirrors, caches, redirectors and exports with no key, which obey once they hear of it
 not reached: CDNs, backups until their next run, and tars of dropped versions outside a working server`
 
 func newTakedownCommand() *cobra.Command {

@@ -1,6 +1,6 @@
 # `takedown` said that all had complied, though some servers are in no report
 
-State: partly fixed
+State: fixed, for every server that is given a key; no fix is possible for the others
 
 **Found by** the project's own manual.
 
@@ -16,4 +16,12 @@ State: partly fixed
 
 ## In 0.9.0
 
-[Redirectors with a key](takedown-succeeds-while-a-redirector-gives-the-file.md) are counted. Exports are not.
+[Redirectors with a key](takedown-succeeds-while-a-redirector-gives-the-file.md) are counted. So is an export with `--report-key`, from `grant export`: it checks in as they do, and says that it has complied once no tree and no adopted folder has the file.
+The flag is its own, since a host that also runs a mirror may have that mirror's key in `SLIPWAY_KEY`. An export that cron runs checks in at the end of each run, and is named as out of touch until then.
+
+**Test.** `TestATakedownsReportCountsAnExportThatHasAKey`
+
+**Cost.** `recover` asks about such an export among the silent mirrors.
+
+**Why the rest can't be fixed.** A server with no key may read only from mirrors, or have been cut off since before the order. The origin then receives the same messages whether it exists or not.
+To count anonymous check-ins would let anyone keep every report from being complete.

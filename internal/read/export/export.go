@@ -80,6 +80,8 @@ type Options struct {
 	Trees int
 	// Grace is how long a tree stays as it is after it leaves service.
 	Grace time.Duration
+	// Key, if set, is the file of a key with which it checks in.
+	Key string
 
 	// uptime is the clock that Grace runs on.
 	uptime func() time.Duration
@@ -96,6 +98,8 @@ type Export struct {
 	reader *session.Reader
 	lock   *flock.Flock
 	log    changeLog
+
+	reporter *reporter // nil if it has no key
 
 	state    state
 	trees    []tree          // lowest first
@@ -133,6 +137,9 @@ func Open(o Options) (_ *Export, err error) {
 		return nil, err
 	}
 	e.rules = e.rules.CommandLine()
+	if e.reporter, err = newReporter(o); err != nil {
+		return nil, err
+	}
 	if err := checkApart(o.Dir, o.Adopt); err != nil {
 		return nil, err
 	}
@@ -216,6 +223,7 @@ func realPath(path string) (string, error) {
 func (e *Export) Close() error {
 	e.stopSweep()
 	e.scrub.stop()
+	e.checkOut()
 	return errors.Join(e.reader.Close(), e.lock.Close())
 }
 
@@ -280,6 +288,8 @@ func (e *Export) attempt(ctx context.Context, following bool) (s *session.Sessio
 		err = e.closeDamaged()
 	}
 	e.startSweep()
+	e.noteProgress()
+	defer e.noteProgress()
 	if err != nil {
 		return s, result, cmp.Or(err, e.finishSweep(ctx, !following))
 	}

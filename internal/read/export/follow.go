@@ -3,6 +3,7 @@ package export
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/delay"
@@ -26,6 +27,13 @@ const (
 // Follow updates the export until ctx ends, and calls switched with each version that enters service.
 // It outlasts every failure but a mistake in the options, and damaged records.
 func (e *Export) Follow(ctx context.Context, switched func(version uint64)) error {
+	if e.reporter != nil {
+		reporting, stop := context.WithCancel(ctx)
+		var reporter sync.WaitGroup
+		reporter.Go(func() { e.keepCheckingIn(reporting) })
+		defer reporter.Wait()
+		defer stop()
+	}
 	var last Result
 	e.settled = func() {
 		if version := e.state.Served.Version; version != last.Version {

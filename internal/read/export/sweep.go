@@ -26,13 +26,19 @@ func (e *Export) startSweep() {
 		return
 	}
 	e.stopSweep()
-	if info, _ := os.Lstat(e.path(adoptedName)); info == nil || !info.IsDir() || orders.Swept == orders.Serial || len(orders.Withheld) == 0 {
+	if !e.needsSweep() {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error, 1)
 	e.sweep = &sweep{orders.Serial, cancel, done}
 	go func() { done <- e.sweepAdopted(ctx, orders.Withheld) }()
+}
+
+func (e *Export) needsSweep() bool {
+	orders := e.state.Orders
+	info, _ := os.Lstat(e.path(adoptedName))
+	return info != nil && info.IsDir() && orders.Swept != orders.Serial && len(orders.Withheld) > 0
 }
 
 func (e *Export) stopSweep() {
