@@ -143,12 +143,22 @@ func (h *history) findBefore(ctx context.Context, lacking trust.SignedRoot, file
 }
 
 // findSoFar is findBefore in a history that may not be whole, so an absent entry proves nothing.
-//
-// It goes back through the versions, and looks only into one that has lost a step of the path.
-// If that can't be read, the next older one has the same file, unless it has lost a step too.
 func (h *history) findSoFar(ctx context.Context, lacking trust.SignedRoot, file string) (source, error) {
 	ctx, cancel := context.WithTimeout(ctx, historyWait)
 	defer cancel()
+	// Only the origin has the versions that mirrors skip in a burst, and to wait for each would use up the time.
+	if mirrors := h.offer.mirrors; !mirrors.OriginAnswers() {
+		if from, err := h.search(ctx, lacking, file, mirrors.HeldUpTo); err == nil {
+			return from, nil
+		}
+	}
+	return h.search(ctx, lacking, file, func(_ context.Context, version uint64) uint64 { return version })
+}
+
+// search goes back through the versions, and looks only into one that has lost a step of the path, or may have.
+// If that can't be read, the next older one has the same file, unless it has lost a step too.
+// upTo returns the newest version that is worth trying, from one down.
+func (h *history) search(ctx context.Context, lacking trust.SignedRoot, file string, upTo func(context.Context, uint64) uint64) (source, error) {
 	p := h.past.Load()
 	way := &steps{of: file, among: p.lost}
 	unsearched := way.add(ctx, h.manifests, lacking)
@@ -156,21 +166,28 @@ func (h *history) findSoFar(ctx context.Context, lacking trust.SignedRoot, file 
 		return source{}, unsearched
 	}
 	first, _ := p.index(lacking.Version - 1)
-	passedOver := false
+	// hidden says that a version which can't be read is known to have had something there.
+	passedOver, hidden, next := false, false, lacking.Version
 	for _, v := range p.versions[first:] {
 		lost := v.hasLostAny(way.keys)
 		if !lost && !v.failed && (!passedOver || v.Next.IsZero()) {
 			continue
 		}
-		if lost && unsearched != nil || ctx.Err() != nil {
+		if lost && hidden || ctx.Err() != nil {
 			return source{}, serve.Unavailable(errNoHistory)
 		}
-		entry, err := h.lookUp(ctx, v.root, way)
+		if v.root.Version < next {
+			next = upTo(ctx, v.root.Version)
+		}
+		entry, err := manifest.Entry{}, errNoHistory
+		if v.root.Version == next {
+			entry, err = h.lookUp(ctx, v.root, way)
+		}
 		if err == nil && entry.Kind == manifest.File {
 			return source{root: v.root, entry: entry}, nil
 		}
 		if passedOver = err != nil; passedOver && !errors.Is(err, errExpired) {
-			unsearched = serve.Unavailable(errNoHistory)
+			unsearched, hidden = serve.Unavailable(errNoHistory), hidden || lost
 		}
 	}
 	return source{}, unsearched

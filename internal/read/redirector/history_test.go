@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/protocol/wire"
+	"github.com/harborline/slipway/internal/read/redirector/visit"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -180,4 +181,35 @@ func TestAPackageThatWasDeletedInABurstComesFromTheMirrors(t *testing.T) {
 		s.wantHolders("/pool/app_1.deb", holders{s.a: 1, s.b: 1})
 		s.wantBody("brief", "/pool/brief_1.deb", as(1)...)
 	})
+}
+
+func TestWithTheOriginDownAPackageIsFoundBehindALongBurst(t *testing.T) {
+	for name, diesInIt := range map[string]bool{"after the burst": false, "in the burst": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(s *site) {
+				s.Publish(testrepo.Files{"pool/lib_1.deb": testrepo.Deleted}, s.a, s.b)
+				s.start()
+				settle()
+				if diesInIt { // so the versions are listed, and never compared
+					s.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+						if strings.HasPrefix(r.URL.Path, "/objects") || r.Method == http.MethodPost {
+							refuse(w, r, honest)
+						} else {
+							honest.ServeHTTP(w, r)
+						}
+					})
+				}
+				for i := range 20 {
+					s.Publish(testrepo.Files{fmt.Sprint("pool/new_", i, ".deb"): "new"})
+				}
+				s.Publish(testrepo.Files{"pool/app_1.deb": testrepo.Deleted})
+				s.Publish(testrepo.Files{"news": "1"}, s.a, s.b)
+				time.Sleep(visit.Linger)
+				s.Origin.Stop()
+				settle()
+				s.wantHolders("/pool/lib_1.deb", holders{s.a: 1, s.b: 1})
+				s.wantHolders("/pool/app_1.deb", holders{s.a: 2, s.b: 2})
+			})
+		})
+	}
 }

@@ -349,3 +349,22 @@ func TestPipAndUvReadEveryPageInOneVersion(t *testing.T) {
 		})
 	}
 }
+
+func TestAVisitThatMayBeSilentForLongOutlastsARestart(t *testing.T) {
+	const a, b, list = "a/repodata/repomd.xml", "b/repodata/repomd.xml", "a/repodata/0123456789abcdef0123456789abcdef-primary.xml.gz"
+	simulate(t, func(s *site) {
+		proxied := append([]string{"X-Forwarded-For", "192.0.2.1"}, dnf...)
+		s.start()
+		s.Publish(testrepo.Files{list: testrepo.Binary(1, 300*visit.SlowestLink)}, s.a, s.b)
+		s.replace("1", a, b)
+		s.wantBody("1", "/"+a, proxied...)
+		s.wantStatus(http.StatusOK, "/"+list, proxied...)
+		s.replace("2", a, b)
+		for machine := range 3 { // each of which begins a new file of visits
+			time.Sleep(visit.Linger + time.Second)
+			s.wantBody("1", "/a/InRelease", as(machine)...)
+		}
+		s.start()
+		s.wantBody("1", "/"+b, proxied...)
+	})
+}

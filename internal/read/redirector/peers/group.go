@@ -253,6 +253,15 @@ func (g *Group) poll(ctx context.Context, m message) (t tally, _ error) {
 	return t, errors.Join(errNoMajority, err)
 }
 
+// carryOver logs again the visits that may outlast their last write by more than the log does.
+func (g *Group) carryOver() {
+	for _, key := range g.ledger.lingering() {
+		if s, found := g.ledger.peek(key); found {
+			g.log.append(recordOf(key, s))
+		}
+	}
+}
+
 // vote answers a message from any redirector of the group, this one included.
 func (g *Group) vote(m message) (answer, error) {
 	if m.Step == stepCopy {
@@ -274,7 +283,9 @@ func (g *Group) vote(m message) (answer, error) {
 		s, taken = g.ledger.promise(m.Record.Key, m.Record.Promised)
 	case stepWrite:
 		if s, taken = g.ledger.accept(m.Record.Key, m.Record.Promised, m.Record.slot()); taken {
-			g.log.append(recordOf(m.Record.Key, s))
+			if turned := g.log.append(recordOf(m.Record.Key, s)); turned {
+				go g.carryOver()
+			}
 			s = slot{} // the sender has it
 		}
 	case stepRaise:

@@ -109,6 +109,12 @@ func (l *ledger) glance(key Key) visit.Glance {
 	return l.slots.glance(key)
 }
 
+func (l *ledger) lingering() []Key {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.slots.lingering()
+}
+
 // records returns the slots whose keys are above one, in order, until they have taken some room, unless that is 0.
 func (l *ledger) records(after Key, room int) (all []record, more bool) {
 	l.mu.Lock()

@@ -128,6 +128,17 @@ func (t *slotTable) forget(at int32) {
 	t.bytes -= slotBytes + len(gone.rest)
 }
 
+// lingering lists the visits that last, and will through a longer silence than [visit.Linger].
+func (t *slotTable) lingering() (keys []Key) {
+	now := time.Since(t.began)
+	for i := range t.flat {
+		if f := &t.flat[i]; f.until > now && f.until-f.last > visit.Linger {
+			keys = append(keys, f.key)
+		}
+	}
+	return keys
+}
+
 type keySize struct {
 	key   Key
 	bytes int

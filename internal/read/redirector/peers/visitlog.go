@@ -68,6 +68,7 @@ func (l *visitLog) replay(into *ledger) {
 			}
 			entry.Quiet += max(time.Since(entry.At), 0) // a clock may start behind
 			if s := entry.slot(); entry.Quiet <= visit.MaxStale {
+				s.visit = s.visit.Restored()
 				into.merge(entry.Key, s)
 			}
 		}
@@ -75,11 +76,12 @@ func (l *visitLog) replay(into *ledger) {
 	}
 }
 
-func (l *visitLog) append(r record) {
+// append logs a write. It reports whether that has begun a new file, and so dropped the one before the last.
+func (l *visitLog) append(r record) (turned bool) {
 	line, _ := json.Marshal(logged{time.Now(), r}) // fails only for a type that it can't write
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.file != nil && time.Since(l.opened) > visit.Linger {
+	if turned = l.file != nil && time.Since(l.opened) > visit.Linger; turned {
 		_ = os.Rename(l.path, l.olderPath())
 		l.retired, l.file = append(l.retired, l.file), nil
 		go l.sync()
@@ -92,6 +94,7 @@ func (l *visitLog) append(r record) {
 		_, _ = l.file.Write(append([]byte("\n"), line...)) // which also ends a line that was cut short
 	}
 	l.written++
+	return turned
 }
 
 // sync returns once every earlier write is on the disk. Calls that wait together share one flush.

@@ -183,6 +183,31 @@ func (p *Pool) OriginAnswers() bool {
 	return slices.ContainsFunc(members.origins, func(m *Mirror) bool { return m.state.Load() != nil || !m.asked.Load() })
 }
 
+// HeldUpTo returns the newest version, from one down, that a live mirror is known to hold, or 0. It asks only a few.
+func (p *Pool) HeldUpTo(ctx context.Context, version uint64) (held uint64) {
+	const enough = 3
+	asked := 0
+	for _, m := range p.members.Load().all {
+		state := m.state.Load()
+		switch {
+		case state == nil:
+			continue
+		case state.root.Version <= version:
+			held = max(held, state.root.Version)
+			continue
+		case asked == enough:
+			continue
+		case m.probes.alive(ctx, version, need{}):
+			return version
+		}
+		if earlier := m.probes.before(ctx, version); earlier != nil {
+			held = max(held, earlier.root.Version)
+		}
+		asked++
+	}
+	return held
+}
+
 // Problems returns a sentence for each mirror that has been dropped.
 func (p *Pool) Problems() (problems []string) {
 	for _, m := range p.members.Load().all {

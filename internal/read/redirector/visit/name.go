@@ -29,13 +29,19 @@ func (v Visit) isWithinCommand(r Request, offer Offer, quiet time.Duration) bool
 	}
 }
 
-// beginCommand notes that a request for an entry point seems to begin a command. If the visit will move
-// once the changed ones have been asked for, the answers until then name the version that it will move to.
+// expects reports whether a command that begins with a request will move the visit, once it has asked for the changed entry points.
+func (t Trail) expects(r Request, changed []string, quiet time.Duration) bool {
+	again, others := t.sort(r, changed)
+	meet := len(changed) <= r.width() || quiet >= Pause && len(lastRound(t.Rounds.Turns)) >= r.wide()
+	atOnce := len(changed) == 1 || r.Overlaps && (r.Parallel || t.Rounds.Together) && meet
+	return len(others) > 0 && atOnce && t.mayMove(min(leastQuiet(again), leastQuiet(others))) &&
+		!slices.ContainsFunc(others, func(read Read) bool { return read.Role != Entry })
+}
+
+// beginCommand notes that a request for an entry point seems to begin a command. If the visit will move,
+// the answers until then name the version that it will move to.
 func (v *Visit) beginCommand(r Request, changed []string, newest uint64, quiet time.Duration) {
-	again, others := v.sort(r, changed)
-	atOnce := len(changed) == 1 || r.Overlaps && v.Rounds.Together && len(changed) <= r.width()
-	if len(others) > 0 && atOnce && v.mayMove(min(leastQuiet(again), leastQuiet(others))) &&
-		!slices.ContainsFunc(others, func(read Read) bool { return read.Role != Entry }) {
+	if v.expects(r, changed, quiet) {
 		v.Next = newest
 	}
 	// Late news of an earlier answer may have ended the silence.

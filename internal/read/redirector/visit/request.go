@@ -29,6 +29,8 @@ type Request struct {
 	Continues bool
 	// Overlaps says that the client may ask for several entry points at once. Any other asks for each in turn.
 	Overlaps bool
+	// Parallel says that it always does, as conda and its kin do.
+	Parallel bool
 	// Refetches says that one command may ask for any number of them again, as dnf 5 does once it has imported their keys.
 	Refetches bool
 }
@@ -41,6 +43,9 @@ func (r Request) width() int {
 	return 5
 }
 
+// wide returns how many entry points a client must ask for again to show that they are no retries.
+func (r Request) wide() int { return min(wideRound, r.width()) }
+
 // From fills in what is known of a client's habits. loose says that it is a plain downloader, and asks for no repository's index.
 func (r Request) From(method, agent string, kind filename.Kind, loose bool) Request {
 	isHead, name := method == "HEAD", path.Base(r.Path)
@@ -52,6 +57,7 @@ func (r Request) From(method, agent string, kind filename.Kind, loose bool) Requ
 		}
 	case kind == filename.EntryPoint:
 		r.Role, r.Overlaps, r.Refetches = Entry, name != "InRelease" && name != "Release", name == "repomd.xml"
+		r.Parallel = strings.Contains(name, "repodata")
 	case kind == filename.Package, kind == filename.Other && loose && !filename.MayDescribeAnother(r.Path):
 		r.Role = File
 	}

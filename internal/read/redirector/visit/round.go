@@ -114,6 +114,49 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 	return rest >= longest.Gap, inTurn
 }
 
+// comeInAnyOrder reports whether a request makes so many of the last round's entry points, asked for again since a [Pause], that they begin a command.
+// A client that asks for several at once keeps to no order, so it is enough that the round stood apart, and had none twice.
+// None of the changed files that have been given may be among them.
+func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, given []Read) bool {
+	turns := append(slices.Clone(o.Turns), Turn{Name: nameOf(r.Path), Gap: quiet})
+	pause := lastIndexFunc(turns, func(t Turn) bool { return t.Gap >= Pause })
+	if r.Role != Entry || pause <= 0 {
+		return false
+	}
+	round, again := lastRound(turns[:pause]), 0
+	for _, turn := range turns[pause:] {
+		if slices.ContainsFunc(given, func(read Read) bool { return nameOf(read.Path) == turn.Name }) {
+			return false
+		}
+		if i := slices.IndexFunc(round, turn.isSameAs); i >= 0 {
+			round, again = slices.Delete(round, i, i+1), again+1
+		}
+	}
+	return again >= r.wide()
+}
+
+// lastRound returns the turns since the last [Pause], or none if they may be of two commands, or of one that has retries to make.
+func lastRound(turns []Turn) []Turn {
+	round := turns[max(lastIndexFunc(turns, func(t Turn) bool { return t.Gap >= Pause }), 0):]
+	for i, turn := range round {
+		if turn.Failed || slices.ContainsFunc(round[:i], turn.isSameAs) {
+			return nil
+		}
+	}
+	return round
+}
+
+func (t Turn) isSameAs(other Turn) bool { return t.Name == other.Name }
+
+func lastIndexFunc(turns []Turn, matches func(Turn) bool) int {
+	for i, turn := range slices.Backward(turns) {
+		if matches(turn) {
+			return i
+		}
+	}
+	return -1
+}
+
 // beginAfresh reports whether the request of the last turn seems to begin a command, when its visit's version is gone. Less will do then,
 // since staying fails the command, and dnf gives up before it has asked for the rest.
 func (o Rounds) beginAfresh(r Request) bool {
@@ -131,7 +174,7 @@ func (o Rounds) beginAfresh(r Request) bool {
 // isUnbroken reports whether some turns can only be those of one command, unless another followed it within a [Moment].
 func isUnbroken(round []Turn) bool {
 	for i, turn := range round {
-		if turn.Failed || i > 0 && turn.Gap >= Moment || slices.ContainsFunc(round[:i], func(t Turn) bool { return t.Name == turn.Name }) {
+		if turn.Failed || i > 0 && turn.Gap >= Moment || slices.ContainsFunc(round[:i], turn.isSameAs) {
 			return false
 		}
 	}
@@ -177,7 +220,7 @@ func (o *Rounds) noteFailure() {
 func (o *Rounds) noteHold(r Request) {
 	if turns := o.since(nameOf(r.Path), 1); len(turns) > 0 {
 		turns[0].Company = max(turns[0].Company, alone)
-		o.Together = turns[0].Company == together
+		o.Together = slices.ContainsFunc(turns, func(t Turn) bool { return t.Company == together })
 	}
 	o.Due = false
 }

@@ -19,6 +19,8 @@ type Trail struct {
 	Rounds Rounds        `json:"rounds,omitzero"`
 	// Next, if it is above the visit's version, is that to which the command under way is expected to move.
 	Next uint64 `json:"next,omitempty"`
+	// Refused says that a request has been refused, since the visit's version is gone.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // A Read is a file that the command under way may have read.
@@ -33,6 +35,8 @@ type Read struct {
 	Asks int `json:"asks,omitempty"`
 	// Awaited says that a command seems to have begun since it was last asked for.
 	Awaited bool `json:"awaited,omitempty"`
+	// Checking says that an entry point's signature has been read, but not yet its list. dnf may be asking about the key, and then fetches it again.
+	Checking bool `json:"checking,omitempty"`
 }
 
 // Unknown is the trail of a visit of which only the version is known.
@@ -67,6 +71,7 @@ func (t *Trail) touch(file string) {
 	for i, read := range t.Reads {
 		if read.covers(file) {
 			t.Reads[i].Quiet = 0
+			t.Reads[i].Checking = file == read.Path+".asc" || read.Checking && !strings.Contains(path.Base(file), "primary")
 			t.Rounds.Listed = t.Rounds.Listed || read.Path != file
 		}
 	}
@@ -82,7 +87,7 @@ func (t *Trail) give(r Request) {
 	if i < 0 {
 		i = t.add(Read{Path: r.Path, Role: r.Role})
 	}
-	t.Reads[i].Quiet, t.Reads[i].Hold, t.Reads[i].Awaited = 0, 0, false
+	t.Reads[i].Quiet, t.Reads[i].Hold, t.Reads[i].Awaited, t.Reads[i].Checking = 0, 0, false, false
 }
 
 // add returns the place of a new read. One for which there is no room counts as a read of [anything].

@@ -68,7 +68,8 @@ type Visit struct {
 
 // Ask returns the visit after a request. Its version is the answer's, unless it [Visit.Holds] the request.
 func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
-	if !v.Lasts(now) {
+	// conda and its kin give up at a refusal, before they have asked for the rest.
+	if !v.Lasts(now) || v.Refused && r.Parallel && now.Sub(v.Last) >= Pause {
 		v = Visit{Version: max(offer.Version, v.Version), Last: now}
 	}
 	newest, within := offer.Version, v.isWithinCommand(r, offer, now.Sub(v.Last))
@@ -185,13 +186,14 @@ func (v Visit) Lost(r Request, offer Offer, now time.Time) Visit {
 	if len(v.Reads) == 0 || v.Rounds.beginAfresh(r) {
 		return Visit{}.Ask(r, offer, now)
 	}
+	v.Refused = v.Refused || !r.Looks
 	return v
 }
 
 // MovedTo returns the visit at a newer version.
 func (v Visit) MovedTo(version uint64) Visit {
 	if version > v.Version {
-		v.Version, v.Stale, v.Reads, v.Rounds.Due = version, 0, slices.Clone(v.Reads), false
+		v.Version, v.Stale, v.Reads, v.Rounds.Due, v.Refused = version, 0, slices.Clone(v.Reads), false, false
 		for i := range v.Reads {
 			v.Reads[i].Asks = 0
 		}
@@ -210,11 +212,21 @@ func (v Visit) until() time.Time {
 // Lasts reports whether a request would continue the visit.
 func (v Visit) Lasts(now time.Time) bool { return v.Glance().Lasts(now) }
 
-// MustOutlast reports whether an update could be mixed if the visit went back to an earlier state. A download's loss only fails its signature.
+// MustOutlast reports whether a command could be mixed if the visit went back to an earlier state, and were [Visit.Restored] from that.
 func (v Visit) MustOutlast(earlier Visit) bool {
-	isNew := !earlier.Lasts(v.Last)
-	return !isNew && v.Version != earlier.Version ||
-		slices.ContainsFunc(v.Reads, func(read Read) bool { return read.Role != File && (isNew || earlier.find(read.Path) < 0) })
+	if !earlier.Lasts(v.Last) {
+		return len(v.Reads) > 0
+	}
+	return v.Version != earlier.Version || slices.ContainsFunc(v.Reads, func(read Read) bool { return read.Role != File && earlier.find(read.Path) < 0 })
+}
+
+// Restored returns the visit as it is read from a disk, which may have missed downloads after its first request.
+func (v Visit) Restored() Visit {
+	if len(v.Reads) > 0 && !v.HasEntry() {
+		v.Reads = slices.Clone(v.Reads)
+		v.addAnything(File)
+	}
+	return v
 }
 
 // A Glance is the little of a visit that a request for a package needs.

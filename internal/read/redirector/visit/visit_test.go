@@ -223,6 +223,9 @@ func TestManyRequestsAtOnceBeginACommandUnlessTheyAreDnfs(t *testing.T) {
 			for i := range count {
 				c.Visit = c.Ask(Request{Path: fmt.Sprint(i, "/", name)}.From("GET", "", filename.EntryPoint, false), c.offer(), c.now)
 			}
+			for i := 0; count == 6 && want == 1 && i < 5; i++ { // dnf asks about the keys of the five
+				c.Visit = c.Ask(Request{Path: fmt.Sprint(i, "/", name, ".asc")}, c.offer(), c.now)
+			}
 			c.newest, c.now = 2, c.now.Add(Pause)
 		}
 		c.want(want, c.Version)
@@ -315,4 +318,36 @@ func TestARoundThatFollowedAnotherRequestAtOnceIsNoCommand(t *testing.T) {
 	first := c.entry(Moment/2, "a")
 	c.newest++
 	c.want(first, c.entry(5*second, "b"))
+}
+
+func TestCondaGetsTheNewestAfterOneRefusal(t *testing.T) {
+	for parallel, want := range map[bool]uint64{true: 2, false: 1} {
+		c := newClient(t, true)
+		ask := func(after time.Duration, repository string) uint64 {
+			r := Request{Path: repository + "/entry", Role: Entry, Overlaps: true, Parallel: parallel}
+			if c.ask(after, r) < c.newest {
+				c.Visit = c.Lost(r, c.offer(), c.now).Sent(r.Path, false, c.now)
+			}
+			return c.Version
+		}
+		ask(0, "a")
+		ask(0, "b")
+		c.newest++
+		c.want(1, ask(2*Pause, "c"))
+		c.want(1, ask(second, "d"))
+		c.want(want, ask(Pause, "b"))
+	}
+}
+
+func TestTheFirstDownloadIsSyncedAndStandsForTheRest(t *testing.T) {
+	c := newClient(t, false)
+	c.ask(0, Request{Path: "same/entry", Role: File})
+	saved := c.Visit
+	c.ask(0, Request{Path: "image", Role: File})
+	if !saved.MustOutlast(Visit{}) || c.MustOutlast(saved) {
+		t.Error("only the first should wait for the disk")
+	}
+	c.Visit = saved.Restored()
+	c.newest++
+	c.want(1, c.ask(second, Request{Path: "image.sig"}))
 }
