@@ -35,6 +35,8 @@ const (
 	keptDeflated
 	// keptSearched is the version up to which a search of the versions found nothing, by the hash of its question.
 	keptSearched
+	// keptStandsIn says whether a suite's Release and Release.gpg serve as well as its InRelease, by the hash of their hashes.
+	keptStandsIn
 )
 
 // A file's traits follow from its first chunk.

@@ -27,6 +27,9 @@ func (f *fileHandler) file(w *reply, r *http.Request, c *content, mediaType []st
 	}
 	body := &fileBody{reader: f.reader, ctx: r.Context(), reply: w, content: c}
 	coding := c.coding(r)
+	if w.asPartial { // a proxy that asked for a coding can't undo it for a part
+		coding = ""
+	}
 	parts, partial := body.ranges(r, c.mayCompress(r))
 	if coding != "" && !partial {
 		h.Set("Etag", weakened(c.etag()))

@@ -110,62 +110,6 @@ func (u *unpinnedHandler) readUnpinned(w *reply, r *http.Request, path string) e
 	return u.files.sendPath(w, r, root, path)
 }
 
-var errLostRelease = refusal{http.StatusConflict, "your index is of a version that a recovery lost, and apt would keep it: delete this source's files in /var/lib/apt/lists"}
-
-// checkLostRelease refuses an apt that holds a Release which a recovery has lost. It would ignore one with an earlier Date, and report success.
-// It gives itself away by the time of its copy: later than the file's own, and before the recovery.
-func (f *fileHandler) checkLostRelease(r *http.Request, root trust.SignedRoot, path string) error {
-	if _, name := manifest.Split(path); name != "InRelease" && name != "Release" {
-		return nil
-	}
-	since, _ := http.ParseTime(r.Header.Get("If-Modified-Since")) // long ago, if there is none
-	held, recoveries := since.Unix(), f.board.State().Checkpoint
-	if held <= 0 {
-		return f.askForReleaseTime(r, root, path)
-	}
-	if held >= recoveries.RecoveredAt(root.Version) {
-		return nil
-	}
-	for epoch := range trust.Epoch(root.Version) {
-		if held == recoveries.RecoveredAt(epoch*trust.EpochSize+1) { // this same file had that time
-			return nil
-		}
-	}
-	file, err := f.reader.find(r.Context(), root, path)
-	if err != nil {
-		return err
-	}
-	if file.Kind == manifest.File && held > file.Stamp {
-		return errLostRelease
-	}
-	return nil
-}
-
-// ErrUseRelease is no failure: apt goes on with the suite's other two files.
-var ErrUseRelease error = refusal{http.StatusNotFound, "until this suite is signed again after a recovery, apt gets its Release and Release.gpg instead"}
-
-// askForReleaseTime sends an apt that has named no time on from InRelease to Release, if those are from before a recovery.
-// One that lacks the archive's key keeps its copy under that name, and tells its time only there.
-func (f *fileHandler) askForReleaseTime(r *http.Request, root trust.SignedRoot, path string) error {
-	suite, isInline := strings.CutSuffix(path, "InRelease")
-	recoveredAt := f.board.State().Checkpoint.RecoveredAt(root.Version)
-	if !isInline || recoveredAt == 0 || !strings.Contains(r.UserAgent(), "APT-HTTP/") {
-		return nil
-	}
-	var stamp int64
-	for _, name := range []string{"InRelease", "Release", "Release.gpg"} {
-		file, err := f.reader.find(r.Context(), root, suite+name)
-		if err != nil {
-			return err
-		}
-		// They say the same only if they were published together.
-		if stamp = cmp.Or(stamp, file.Stamp); file.Kind != manifest.File || file.Stamp != stamp || stamp >= recoveredAt {
-			return nil
-		}
-	}
-	return ErrUseRelease
-}
-
 // entryIn returns what a path leads to in a version, which is absent if the
 // server no longer has the version.
 func (u *unpinnedHandler) entryIn(ctx context.Context, version uint64, path string) (manifest.Entry, error) {

@@ -8,7 +8,7 @@ State: fixed for a suite that has `Release.gpg`; open for one with `InRelease` a
 
 **Cause.** [The 409](plain-apt-keeps-a-lost-release.md) goes by `If-Modified-Since`. apt keeps an `InRelease` that it can't verify under the name `Release`, so it sends no time, and its request is that of a machine with no lists.
 
-**Fix.** By a model. Such an apt does send its time when it asks for `Release`. So while a suite's three signed files are from one publish before a recovery, an apt that names no time gets 404 for `InRelease`.
+**Fix.** By a model. Such an apt does send its time when it asks for `Release`. So while a suite's `Release` is from before a recovery, and [serves as well as its `InRelease`](recovery-shuts-new-apt-out-of-a-suite-with-a-binary-release-gpg.md), an apt that names no time gets 404 for `InRelease`.
 A new machine goes on with `Release` and `Release.gpg`. One that holds a lost `Release` gets the 409 for it, and under `trusted=yes` apt 2.6 then fetches the recovered lists without it.
 
 **Test.** `TestAptWithoutTheKeyIsToldOfALostRelease`, and the case. `TestKnownAptWithoutTheKeyIsToldOfALostRelease` has the suite with no `Release.gpg`, which a new machine that has the key needs.

@@ -1,17 +1,14 @@
 package indexguard
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
 	"slices"
 
-	"github.com/ProtonMail/go-crypto/openpgp/armor"
-	"github.com/ProtonMail/go-crypto/openpgp/packet"
-
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/pgp"
 )
 
 // CheckReplacements looks at each path where clients would find another index than before. It returns a [Fault] if they could
@@ -137,30 +134,16 @@ func checkSignature(before, after *finder, next *index, old manifest.Entry) erro
 	return cmp.Or(after.ctx.Err(), faultf("sign it again, delete the signature", "%q would change but its signature %q would not, so clients would refuse it", next.At, name))
 }
 
-// maySign goes by the first 16 bits of the signed hash, which an OpenPGP signature holds in the clear.
 func (f *finder) maySign(signature, file manifest.Entry) bool {
 	const maxSignature = 64 << 10
 	content := f.open(f.ctx, signature)
 	defer content.stop()
 	data, _ := io.ReadAll(io.LimitReader(content, maxSignature)) // what can't be read signs nothing
-	var packets io.Reader = bytes.NewReader(data)
-	if block, err := armor.Decode(bytes.NewReader(data)); err == nil {
-		packets = block.Body
-	}
-	first, _ := packet.Read(packets)
-	parsed, isSignature := first.(*packet.Signature)
-	if !isSignature || !parsed.Hash.Available() {
-		return false
-	}
-	h, err := parsed.PrepareVerify()
-	if err != nil {
+	signatures, _ := pgp.Detached(data)
+	if len(signatures) == 0 {
 		return false
 	}
 	text := f.open(f.ctx, file)
 	defer text.stop()
-	if _, err := io.Copy(h, text); err != nil {
-		return false
-	}
-	h.Write(parsed.HashSuffix)
-	return bytes.HasPrefix(h.Sum(nil), parsed.HashTag[:])
+	return signatures[0].MaySign(text)
 }

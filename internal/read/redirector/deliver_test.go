@@ -2,6 +2,7 @@ package redirector
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -107,6 +108,38 @@ func TestOnlyWgetBehindANamelessProxyGetsAWholeFileAsPartial(t *testing.T) {
 		} {
 			if got := s.wantStatus(status, "/iso/x.iso", "User-Agent", wget, "Accept", "*/*", header[0], header[1]); got.body != "one" {
 				t.Errorf("with %q it gives %q", header, got.body)
+			}
+		}
+	})
+}
+
+// Varnish asks for gzip whatever its client did, and unpacks only a whole answer.
+func TestAFileThatIsCalledPartialIsNotCompressed(t *testing.T) {
+	simulate(t, func(s *site) {
+		text := strings.Repeat("echo a line of a long script\n", 4000)
+		s.Publish(testrepo.Files{"install.sh": text}, s.a, s.b)
+		s.start()
+		got := s.wantStatus(http.StatusPartialContent, "/install.sh", "User-Agent", wget, "Accept", "*/*", "X-Forwarded-For", "192.0.2.7", "Accept-Encoding", "gzip")
+		if got.body != text {
+			t.Errorf("it gives %d bytes in the coding %q", len(got.body), got.Get("Content-Encoding"))
+		}
+	})
+}
+
+func TestRcloneIsNotToldALengthThatItWouldSplit(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"large.img": strings.Repeat("\x00", 250<<20)}, s.a)
+		s.start()
+		for path, want := range map[string]int64{"/large.img": -1, fmt.Sprintf("/v/%d/large.img", s.Head.Version): 250 << 20, "/iso/x.iso": 3} {
+			request := must(http.NewRequest(http.MethodHead, s.url+path, nil))
+			request.Header.Set("User-Agent", "rclone/v1.60.1")
+			got, err := s.client.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = got.Body.Close()
+			if got.StatusCode != http.StatusOK || got.ContentLength != want {
+				t.Errorf("%s gives %d, with the length %d", path, got.StatusCode, got.ContentLength)
 			}
 		}
 	})

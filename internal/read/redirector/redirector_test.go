@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/testutil/testpgp"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -606,13 +607,14 @@ func TestARecoveryEndsVisitsAndRefusesAnAptThatHoldsALostRelease(t *testing.T) {
 // apt without the archive's key names a time only for Release.
 func TestAptWithoutTheKeyIsToldOfALostRelease(t *testing.T) {
 	simulate(t, func(s *site) {
+		key := testpgp.NewKey()
 		sign := func(text string) {
 			time.Sleep(time.Minute)
-			s.Publish(testrepo.Files{"a/InRelease": text, "a/Release": text, "a/Release.gpg": text}, s.a, s.b)
+			s.Publish(testrepo.Files{"a/InRelease": key.ClearSign(text), "a/Release": text, "a/Release.gpg": key.Sign(text, true)}, s.a, s.b)
 		}
-		s.Publish(testrepo.Files{"b/Release": "abandoned", "b/Release.gpg": "abandoned"}, s.a, s.b)
-		time.Sleep(time.Minute)
-		s.Publish(testrepo.Files{"b/InRelease": "alone"}, s.a, s.b)
+		alone := key.ClearSign("alone")
+		s.Publish(testrepo.Files{"b/InRelease": alone, "b/Release": "alone", "b/Release.gpg": key.Sign("alone", false)}, s.a, s.b)
+		s.Publish(testrepo.Files{"a/Release": "kept"}, s.a, s.b)
 		sign("kept")
 		kept := s.Head
 		sign("lost")
@@ -624,11 +626,13 @@ func TestAptWithoutTheKeyIsToldOfALostRelease(t *testing.T) {
 		s.wantStatus(http.StatusNotFound, "/a/InRelease", as(1)...)
 		s.wantStatus(http.StatusConflict, "/a/Release", append(as(1), "If-Modified-Since", lost)...)
 		s.wantBody("kept", "/a/Release", as(2)...)
-		s.wantBody("alone", "/b/InRelease", as(2)...)
-		s.wantBody("kept", "/a/InRelease")
+		s.wantBody(alone, "/b/InRelease", as(2)...)
+		s.wantStatus(http.StatusOK, "/a/InRelease")
 		sign("again")
 		settle()
-		s.wantBody("again", "/a/InRelease", as(3)...)
+		if got := s.wantStatus(http.StatusOK, "/a/InRelease", as(3)...); !strings.Contains(got.body, "\nagain\n") {
+			t.Errorf("once it is signed again, InRelease is %q", got.body)
+		}
 	})
 }
 

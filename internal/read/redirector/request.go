@@ -99,6 +99,8 @@ func (r *request) isProxied() bool {
 	return r.Header["Via"] != nil || r.Header["X-Forwarded-For"] != nil || r.Header["Forwarded"] != nil || r.fromCDN()
 }
 
+func (r *request) isRclone() bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
+
 // checksHash reports whether the client would notice a download that mixes two contents.
 func (r *request) checksHash() bool {
 	return r.client == packageManager && r.kind != filename.EntryPoint

@@ -20,6 +20,8 @@ import (
 const (
 	// staleAfter is how long proof that a version was the newest stays convincing.
 	staleAfter = 10 * time.Minute
+	// heartbeatLag is how much older than a server's newest version its heartbeat can be. The origin signs two in that time.
+	heartbeatLag = time.Minute
 	// lingerNamed is [serverset.Linger] for servers that the caller named.
 	lingerNamed = 500 * time.Millisecond
 	retryPause  = 200 * time.Millisecond
@@ -45,11 +47,15 @@ type offer struct {
 // stay ahead until that date, and every stale server would look fresh.
 func (o offer) newestAt() (at time.Time) {
 	credible := func(t time.Time) bool { return t.After(at) && time.Until(t) < staleAfter }
-	if stamp := time.Unix(o.root.Stamp, 0); credible(stamp) {
-		at = stamp
-	}
+	stamp := time.Unix(o.root.Stamp, 0)
 	if o.heartbeat.Version <= o.root.Version && credible(o.heartbeat.Time) {
-		return o.heartbeat.Time
+		at = o.heartbeat.Time
+		if stamp.Sub(at) > heartbeatLag { // a burst has put it ahead of the clock
+			return at
+		}
+	}
+	if credible(stamp) {
+		return stamp
 	}
 	return at
 }

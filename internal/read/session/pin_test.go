@@ -20,6 +20,7 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/session/hedge"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -186,6 +187,29 @@ func TestAServerFetchesEveryKeyListInFewRoundTrips(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAStampThatABurstPutAheadKeepsNoOfferFresh(t *testing.T) {
+	now := time.Now().Truncate(time.Second)
+	beat := now.Add(-11 * time.Minute)
+	for ahead, want := range map[time.Duration]time.Time{-time.Hour: beat, 20 * time.Second: beat.Add(20 * time.Second), 5 * time.Minute: beat} {
+		o := offer{heartbeat: trust.Heartbeat{Version: 1, Time: beat}}
+		o.root.Version, o.root.Stamp = 300, beat.Add(ahead).Unix()
+		if got := o.newestAt(); !got.Equal(want) || o.fresh() {
+			t.Errorf("with a stamp %v past the heartbeat, it was the newest %v ago", ahead, now.Sub(got))
+		}
+	}
+}
+
+// The mirrors' version stands in for the newest only if the next one's root seems fresh.
+func TestKnownARootThatABurstHasDatedAheadSeemsFresh(t *testing.T) {
+	var next offer
+	next.root.Stamp = time.Now().Add(2 * staleAfter).Unix()
+	var fault error
+	if !next.fresh() {
+		fault = errors.New("it isn't believed")
+	}
+	testbug.Known(t, "pin-sends-everybody-to-the-origin-after-a-burst", fault)
 }
 
 func TestStaleHeartbeatGoesElsewhereThenWarns(t *testing.T) {

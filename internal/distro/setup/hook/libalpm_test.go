@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,12 @@ import (
 
 // simulateLibalpm serves the sources "core" and "extra". The test gets a function that returns a path's status and body.
 func simulateLibalpm(t *testing.T, test func(t *testing.T, repo *testrepo.Repo, get func(path string) (int, string))) {
+	simulateService(t, func(t *testing.T, repo *testrepo.Repo, _ *libalpmServer, get func(string) (int, string)) {
+		test(t, repo, get)
+	})
+}
+
+func simulateService(t *testing.T, test func(t *testing.T, repo *testrepo.Repo, s *libalpmServer, get func(path string) (int, string))) {
 	testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 		s := newLibalpmServer(NewRun(io.Discard, nil), t.TempDir(), "", t.TempDir())
 		for _, name := range []string{"core", "extra"} {
@@ -33,7 +40,7 @@ func simulateLibalpm(t *testing.T, test func(t *testing.T, repo *testrepo.Repo, 
 			defer folder.Close()
 			s.sources[name] = &libalpmSource{Source: source, folder: folder}
 		}
-		test(t, repo, func(path string) (int, string) {
+		test(t, repo, s, func(path string) (int, string) {
 			reply := httptest.NewRecorder()
 			s.routes().ServeHTTP(reply, httptest.NewRequestWithContext(withSent(t.Context(), nil), http.MethodGet, path, nil))
 			return reply.Code, reply.Body.String()
@@ -80,6 +87,37 @@ func TestOneRefreshThroughTheServiceGetsOneVersion(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		want("6", "/extra/x/extra.db")
+	})
+}
+
+func TestARefreshOutlastsARestartOfTheService(t *testing.T) {
+	simulateService(t, func(t *testing.T, repo *testrepo.Repo, s *libalpmServer, get func(string) (int, string)) {
+		s.configFile = filepath.Join(t.TempDir(), "pacman.conf")
+		var config string
+		for _, name := range []string{"core", "extra"} {
+			section := filepath.Join(s.sourcesDir, name, "section.conf")
+			testrepo.Must(0, os.WriteFile(section, []byte("Include = pin\n"), 0o644))
+			config += "[" + name + "]\nInclude = " + section + "\n"
+		}
+		testrepo.Must(0, os.WriteFile(s.configFile, []byte(config), 0o644))
+		for i, step := range []struct {
+			source, want string
+			after        time.Duration
+		}{
+			{"core", "1", time.Second}, {"extra", "1", time.Minute},
+			{"extra", "3", time.Second}, {"core", "4", time.Second}, {"core", "5", time.Second},
+			{"extra", "6", longestRefresh},
+		} {
+			text := strconv.Itoa(i + 1)
+			repo.Publish(testrepo.Files{"core/x/core.db": text, "extra/x/extra.db": text})
+			time.Sleep(step.after)
+			s.run, s.refreshes = NewRun(io.Discard, nil), map[string]*refreshes{}
+			if _, got := get("/" + step.source + "/x/" + step.source + ".db"); got != step.want {
+				t.Errorf("in version %s, %s is %q, not %q", text, step.source, got, step.want)
+			}
+			// The disk's clock isn't simulated.
+			testrepo.Must(0, os.Chtimes(filepath.Join(s.dbPath, s.sources[step.source].PinName()), time.Now(), time.Now()))
+		}
 	})
 }
 

@@ -19,6 +19,11 @@ type refreshes struct {
 // supersede lets the next refresh move, whatever is under way.
 func (r *refreshes) supersede() { r.chosen = time.Time{} }
 
+// resume notes a refresh that chose its version at some time, and has yet to ask for some sources.
+func (r *refreshes) resume(owed []string, at time.Time) {
+	r.open, r.chosen, r.met = [][]string{owed}, at, at
+}
+
 // ask notes a request for one source's database, and reports whether it may be of a newer version than the last.
 // A refresh that begins with this source goes on to those in later. beside says that another request is being answered.
 func (r *refreshes) ask(source string, later []string, beside bool, now time.Time) (moves bool) {
