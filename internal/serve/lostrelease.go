@@ -64,9 +64,10 @@ func (f *fileHandler) askForReleaseTime(r *http.Request, root trust.SignedRoot, 
 			return err
 		}
 		files[i] = file
-		if withheld := f.board.State().Takedowns.Check(file.Sum) != nil; withheld || files[0].Stamp >= recoveredAt {
-			return nil
-		}
+	}
+	withheld := func(file manifest.Entry) bool { return f.board.State().Takedowns.Check(file.Sum) != nil }
+	if files[0].Stamp >= recoveredAt || slices.ContainsFunc(files[:], withheld) {
+		return nil
 	}
 	key := keyOf(object.Sum(slices.Concat(files[0].Sum[:], files[1].Sum[:], files[2].Sum[:])), keptStandsIn)
 	verdict, found := f.reader.cache.get(key)
