@@ -37,15 +37,12 @@ func (c *checker) readAs(format indexfile.Format, realPath string, reading index
 	}
 }
 
-// parse also fails for a file whose compression isn't that of its name, by which clients choose their decoder.
-// pacman goes by the content.
+// parse also fails for a file whose compression isn't that of its name.
 func (c *checker) parse(format indexfile.Format, index string, visit func(*indexfile.File)) (info indexfile.Info, _ error) {
 	err := c.read(index, func(plain *indexfile.Plain) (err error) {
 		info, err = indexfile.Parse(format, plain, visit)
-		named := index[len(indexfile.Stem(index)):]
-		isLenient := format == indexfile.AptList && plain.Compression == "" && named == ".gz" && !info.Blank // as zlib is
-		if err == nil && (format == indexfile.AptList || format.Tool() == "conda") && plain.Compression != named && !isLenient {
-			return errors.New("it isn't compressed as its name says")
+		if err == nil && indexfile.IsMisnamed(format, index, plain.Compression, info.Blank) {
+			return indexfile.ErrMisnamed
 		}
 		return err
 	})

@@ -83,13 +83,12 @@ func (p *controlParser) countMemory() error {
 
 // end takes the text's end as that of a stanza, unless it plainly isn't.
 func (p *controlParser) end() error {
-	inLine := len(p.partial) > 0
-	if inLine {
+	if p.Unended = len(p.partial) > 0; p.Unended {
 		p.line(p.partial)
 		p.partial = p.partial[:0]
 	}
 	sum := len(p.binary.Sums[SHA256])
-	isCut := (p.hasPackage && len(p.binary.Name)+len(p.listed) == 0) || (inLine && sum > 0 && sum < SHA256.hexLength())
+	isCut := (p.hasPackage && len(p.binary.Name)+len(p.listed) == 0) || (p.Unended && sum > 0 && sum < SHA256.hexLength())
 	if p.endStanza(); isCut || (p.armor != inText && p.armor != pastSignature) {
 		return ErrCutOff
 	}

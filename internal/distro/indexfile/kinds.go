@@ -3,6 +3,7 @@
 package indexfile
 
 import (
+	"errors"
 	"path"
 	"slices"
 	"strings"
@@ -56,6 +57,16 @@ func Stem(name string) string {
 		return strings.TrimSuffix(name, ext)
 	}
 	return name
+}
+
+// ErrMisnamed is that of an index for which [IsMisnamed] holds.
+var ErrMisnamed = errors.New("it isn't compressed as its name says")
+
+// IsMisnamed reports whether clients would choose the wrong decoder for an index. It takes its [Compression]. pacman and dnf go by the content.
+func IsMisnamed(format Format, name, compression string, isBlank bool) bool {
+	named := name[len(Stem(name)):]
+	isLenient := format == AptList && compression == "" && named == ".gz" && !isBlank // as zlib is
+	return (format == AptList || format.Tool() == "conda") && compression != named && !isLenient
 }
 
 // Forms returns the path of each form that an index may have.

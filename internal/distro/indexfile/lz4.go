@@ -62,9 +62,16 @@ func (r *lz4Reader) take(count int) []byte {
 	return r.packed
 }
 
-func (r *lz4Reader) skipIf(flag byte, count int) {
-	if r.flags&flag != 0 {
-		r.take(count)
+func sumOf(text []byte) uint32 {
+	var sum xxh32
+	sum.write(text)
+	return sum.sum()
+}
+
+// expect reads a checksum if a flag is set.
+func (r *lz4Reader) expect(flag byte, sum uint32) {
+	if r.flags&flag != 0 && binary.LittleEndian.Uint32(r.take(4)) != sum && r.err == nil {
+		r.err = errLZ4
 	}
 }
 
@@ -72,12 +79,14 @@ func (r *lz4Reader) beginFrame() {
 	if _, r.err = r.in.Peek(1); r.err != nil {
 		return
 	}
-	header := r.take(len(lz4Magic) + 3)
-	r.inFrame, r.flags, r.sum = true, header[len(lz4Magic)], xxh32{}
-	if r.err == nil && (string(header[:len(lz4Magic)]) != lz4Magic || r.flags&lz4HasDictionary != 0) {
+	header := slices.Clone(r.take(len(lz4Magic) + 2))
+	if r.inFrame, r.flags, r.sum = true, header[len(lz4Magic)], (xxh32{}); r.flags&lz4HasSize != 0 {
+		header = append(header, r.take(8)...)
+	}
+	isSound := r.take(1)[0] == byte(sumOf(header[len(lz4Magic):])>>8)
+	if r.err == nil && (string(header[:len(lz4Magic)]) != lz4Magic || r.flags&lz4HasDictionary != 0 || !isSound) {
 		r.err = errLZ4
 	}
-	r.skipIf(lz4HasSize, 8)
 }
 
 func (r *lz4Reader) readBlock() {
@@ -89,9 +98,7 @@ func (r *lz4Reader) readBlock() {
 	case r.err != nil:
 		return
 	case size == 0:
-		if r.flags&lz4HasSum != 0 && binary.LittleEndian.Uint32(r.take(4)) != r.sum.sum() && r.err == nil {
-			r.err = errLZ4
-		}
+		r.expect(lz4HasSum, r.sum.sum())
 		r.inFrame = false
 		return
 	case size&^stored > lz4MaxBlock:
@@ -104,7 +111,9 @@ func (r *lz4Reader) readBlock() {
 		}
 	}
 	r.sum.write(r.text[r.read:])
-	r.skipIf(lz4HasBlockSums, 4)
+	if r.flags&lz4HasBlockSums != 0 {
+		r.expect(lz4HasBlockSums, sumOf(r.packed))
+	}
 }
 
 // appendLZ4 decodes a block, in which literals and matches take turns.

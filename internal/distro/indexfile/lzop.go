@@ -15,6 +15,7 @@ const (
 	lzopAdler, lzopPackedAdler = 0x1, 0x2
 	lzopCRC, lzopPackedCRC     = 0x100, 0x200
 	lzopExtra, lzopFilter      = 0x40, 0x800
+	lzopHeaderCRC              = 0x1000
 )
 
 const lzopMaxBlock = 64 << 20
@@ -69,11 +70,18 @@ func (r *lzopReader) word(flag uint32) uint32 {
 
 // readHeader takes that of lzop 0.94, of 1997, or later.
 func (r *lzopReader) readHeader() {
-	const versionsMethodAndLevel, modeAndTime, checksum = 8, 12, 4
-	r.take(len(lzopMagic) + versionsMethodAndLevel)
-	r.flags, r.inFile = r.word(0), true
-	r.take(modeAndTime)
-	r.take(int(r.take(1)[0]) + checksum) // its name
+	const versionsMethodAndLevel, flags, modeAndTime = 8, 4, 12
+	r.take(len(lzopMagic))
+	header := slices.Clone(r.take(versionsMethodAndLevel + flags + modeAndTime + 1))
+	header = append(header, r.take(int(header[len(header)-1]))...) // its name
+	r.flags, r.inFile = binary.BigEndian.Uint32(header[versionsMethodAndLevel:]), true
+	sum := adler32.Checksum(header)
+	if r.flags&lzopHeaderCRC != 0 {
+		sum = crc32.ChecksumIEEE(header)
+	}
+	if r.word(0) != sum && r.err == nil {
+		r.err = errChecksum
+	}
 	if r.err == nil && r.flags&(lzopExtra|lzopFilter) != 0 {
 		r.err = ErrCompression
 	}

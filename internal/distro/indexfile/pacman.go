@@ -27,6 +27,7 @@ func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ e
 	desc := bufio.NewReaderSize(nil, 2*maxPath)
 	counted := &io.LimitedReader{R: plain, N: maxPlain}
 	members := tar.NewReader(counted)
+	var memberEnd int64
 	for count := 0; info.Recognized || count < maxLeadingMembers; count++ {
 		header, err := members.Next()
 		if errors.Is(err, io.EOF) && counted.N == maxPlain {
@@ -39,11 +40,15 @@ func parsePacman(format Format, plain *Plain, visit func(*File)) (info Info, _ e
 			if errors.Is(err, decompress.ErrPadded) { // where apt fails, and pacman has stopped reading
 				plain.Err, err = nil, nil
 			}
+			if err == nil && info.Recognized && size < memberEnd+(-memberEnd&(tarBlock-1))+tarBlock { // package tar doesn't ask for the zeros that end one
+				err = ErrCutOff
+			}
 			return info, err
 		}
 		if err != nil {
 			return info, err
 		}
+		memberEnd = maxPlain - counted.N + header.Size
 		if header.Size > maxRecord && !info.Recognized && path.Base(header.Name) != "desc" {
 			return info, errTooLong
 		}

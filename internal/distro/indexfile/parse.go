@@ -88,6 +88,8 @@ type Info struct {
 	Recognized bool
 	// Blank says that it is what its tool writes for no packages, which any other file may look like too.
 	Blank bool
+	// Unended says that its last line has no end. Clients don't mind, but a cut may have left it so.
+	Unended bool
 	// Elsewhere says that its files are on another server.
 	Elsewhere bool
 	// Folder, unless empty, is the way from a conda index to its files.

@@ -8,6 +8,7 @@ import (
 	"hash"
 	"hash/crc32"
 	"io"
+	"math"
 
 	"github.com/ulikunitz/xz/lzma"
 
@@ -21,6 +22,8 @@ const (
 	lrzipMagic    = "LRZI"
 	compressMagic = "\x1f\x9d"
 )
+
+const lzipHeader = len(lzipMagic) + 2
 
 var errChecksum = errors.New("its checksum is wrong")
 
@@ -49,11 +52,13 @@ func startsWith(in *bufio.Reader, magic string) bool {
 
 // An lzipReader ends where no other member follows. Each is LZMA between a header and a checksum.
 type lzipReader struct {
-	in     *bufio.Reader
-	memory scratch
-	member io.Reader
-	sum    hash.Hash32
-	rest   int // the length of its trailer
+	in      *bufio.Reader
+	memory  scratch
+	member  io.Reader
+	sum     hash.Hash32
+	size    uint64           // of its text
+	packed  io.LimitedReader // which counts down the rest
+	hasSize bool             // of itself, as since version 1
 }
 
 func (r *lzipReader) Read(p []byte) (int, error) {
@@ -66,11 +71,16 @@ func (r *lzipReader) Read(p []byte) (int, error) {
 		}
 	}
 	n, err := r.member.Read(p)
+	r.size += uint64(n)
 	if _, _ = r.sum.Write(p[:n]); !errors.Is(err, io.EOF) { // a hash can't fail
 		return n, err
 	}
-	trailer := make([]byte, r.rest)
-	if _, err = io.ReadFull(r.in, trailer); err == nil && binary.LittleEndian.Uint32(trailer) != r.sum.Sum32() {
+	want := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, r.sum.Sum32()), r.size)
+	if r.hasSize {
+		want = binary.LittleEndian.AppendUint64(want, uint64(math.MaxInt64-r.packed.N)+uint64(lzipHeader+len(want)+8))
+	}
+	trailer := make([]byte, len(want))
+	if _, err = io.ReadFull(r.in, trailer); err == nil && !bytes.Equal(trailer, want) {
 		err = errChecksum
 	}
 	r.member = nil
@@ -78,7 +88,7 @@ func (r *lzipReader) Read(p []byte) (int, error) {
 }
 
 func (r *lzipReader) begin() error {
-	var header [len(lzipMagic) + 2]byte
+	var header [lzipHeader]byte
 	if _, err := io.ReadFull(r.in, header[:]); err != nil {
 		return err
 	}
@@ -88,8 +98,8 @@ func (r *lzipReader) begin() error {
 	if err := r.memory.need(int(dictionary)); err != nil {
 		return err
 	}
-	r.sum, r.rest = crc32.NewIEEE(), 12+8*int(min(version, 1))
-	member, err := openRawLZMA(r.in, dictionary, -1)
+	r.sum, r.size, r.hasSize, r.packed = crc32.NewIEEE(), 0, version > 0, io.LimitedReader{R: r.in, N: math.MaxInt64}
+	member, err := openRawLZMA(&r.packed, dictionary, -1)
 	if err == nil {
 		r.member = member
 	}

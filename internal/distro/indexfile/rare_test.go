@@ -68,3 +68,33 @@ func FuzzRareCompressions(f *testing.F) {
 		}
 	})
 }
+
+func TestADatabaseWhoseTarHasNoEndIsCutOff(t *testing.T) {
+	plain := open(bytes.NewReader(rareFiles()["core.db.lz"]))
+	plain.openAsPacman()
+	whole := testrepo.Must(io.ReadAll(plain))
+	for size := 4 * tarBlock; size < 8*tarBlock; size += tarBlock / 4 {
+		if names, err := namesInDatabase(whole[:size]); err == nil {
+			t.Errorf("%d bytes passed, with %d names", size, len(names))
+		}
+	}
+}
+
+func TestAChangeToAHeaderOrATrailerIsNoticed(t *testing.T) {
+	files := rareFiles()
+	for _, name := range []string{"core.db.xz", "core.db.lz4"} { // by lz4 -BX --content-size
+		files[name] = testrepo.Must(os.ReadFile("testdata/framed/" + name))
+		testrepo.Must(namesInDatabase(files[name]))
+	}
+	for name, places := range map[string][][2]int{"core.db.lz": {{-20, 0}}, "best.db.lzo": {{9, 38}}, "core.db.xz": {{6, 24}, {-32, 0}}, "core.db.lz4": {{4, 15}, {-12, 0}}} {
+		for _, place := range places {
+			for at := place[0]; at < place[1]; at++ {
+				changed := slices.Clone(files[name])
+				changed[(at+len(changed))%len(changed)] ^= 4
+				if _, err := namesInDatabase(changed); err == nil {
+					t.Errorf("%s passed with a change at %d", name, at)
+				}
+			}
+		}
+	}
+}

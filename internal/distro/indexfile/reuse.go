@@ -71,7 +71,7 @@ func ReadChunks(chunks iter.Seq2[object.ID, error], read func(object.ID) ([]byte
 	err := acrossChunks.end()
 	list.add(seam.end())
 	list.Flaw = cmp.Or(list.Flaw, acrossChunks.Flaw)
-	list.Blank = !list.Recognized && acrossChunks.Blank && inChunk.Blank
+	list.Blank, list.Unended = !list.Recognized && acrossChunks.Blank && inChunk.Blank, acrossChunks.Unended
 	if err != nil {
 		return &List{Info: list.Info}, err
 	}
@@ -169,7 +169,7 @@ func readSegments(plain *Plain, earlier *List) (*List, error) {
 	r.open.segment = segment{} // whose last stanza may go on in another version
 	r.endPart()
 	list := r.list
-	list.Blank = !list.Recognized && r.parser.Blank
+	list.Blank, list.Unended = !list.Recognized && r.parser.Blank, r.parser.Unended
 	return &list, nil
 }
 

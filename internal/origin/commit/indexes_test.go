@@ -78,8 +78,8 @@ func TestEveryFormOfAnIndexCounts(t *testing.T) {
 	const old, channel = pool + "Packages.gz" + a + "Packages.xz" + a, `={"packages":{"%s":{}}} `
 	database := pacmanDatabase(t, "a.db", "")
 	runOnBase(t, []row{
-		{name: "they agree", base: pool, send: "Packages.gz" + a + "Packages.xz" + a, want: "+Packages.gz +Packages.xz"},
-		{name: "they differ, and both hold", base: pool, send: "Packages.gz" + a + "Packages.xz" + b, want: "+Packages.gz +Packages.xz"},
+		{name: "they agree", base: pool, send: "Packages" + a + "Packages.gz" + a, want: "+Packages +Packages.gz"},
+		{name: "they differ, and both hold", base: pool, send: "Packages" + a + "Packages.gz" + b, want: "+Packages +Packages.gz"},
 		{name: "the slower is wrong", base: "pool/a=", send: "Packages.gz" + a + "Packages.xz" + b, want: `"Packages.xz" names "pool/b"`},
 		{name: "the slower is wrong in an update", base: old, send: "Packages.gz" + b + "Packages.xz=Filename:pool/c", want: `"Packages.xz" names "pool/c"`},
 		{name: "the slower is cut off", base: pool, send: "Packages.gz" + a + "Packages.xz=\xfd7zXZ\x00", want: `"Packages.xz" can't be read`},

@@ -75,22 +75,23 @@ const chunkedFile = 16 << 10
 // parsed is all that reading a file has shown.
 type parsed struct {
 	*indexfile.List
-	way       way
-	problem   error
-	undecoded bool
+	way         way
+	problem     error
+	undecoded   bool
+	compression string
 }
 
 // parse reads a plain list by its chunks only if it has no other form. They share one list, and the others couldn't reuse its parts.
 func (r *fileReader) parse(i *index, hasOthers bool, earlier *indexfile.List, meter *indexfile.Meter) (p parsed) {
 	raw := bufio.NewReader(r)
 	start, _ := raw.Peek(indexfile.MagicBytes) // the next read meets any error again
-	switch compression := indexfile.Compression(start); {
+	switch p.compression = indexfile.Compression(start); {
 	case i.format != indexfile.AptList || i.file.Size <= chunkedFile:
-	case compression == "" && !hasOthers:
+	case p.compression == "" && !hasOthers:
 		p.way = byChunks
 		p.List, p.problem = r.parseChunks(earlier, meter)
 		return p
-	case compression == ".xz" && i.file.Size > xz.MaxBlock:
+	case p.compression == ".xz" && i.file.Size > xz.MaxBlock:
 		if p.List, p.problem = indexfile.ReadBlocks(raw, earlier, meter); !errors.Is(p.problem, indexfile.ErrNoBlocks) {
 			p.way, p.undecoded = byBlocks, errors.Is(p.problem, xz.ErrUnfit)
 			return p

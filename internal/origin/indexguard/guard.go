@@ -28,6 +28,7 @@ const (
 	keptSummaryBytes = 16 << 20
 	keptFilterBytes  = 32 << 20 // 170 of those lists
 	keptProofBytes   = 32 << 20 // 60
+	keptShardBytes   = 32 << 20 // two million packages in 60,000 shards
 	keptSums         = 1 << 14
 )
 
@@ -59,6 +60,7 @@ type Guard struct {
 
 	summaries *cache[content, *summary]
 	filters   *cache[object.ID, filter]
+	shards    *cache[indexfile.Name, indexfile.Names] // the steps of each one's paths, by its record in their list
 	lists     *cache[listKey, *indexfile.List]
 	proofs    *cache[place, *proof]
 	sums      *cache[sumKey, indexfile.ShortSum]
@@ -90,11 +92,12 @@ func New(dir string) *Guard {
 		surveying: semaphore.NewWeighted(1),
 		summaries: newCache[content](keptSummaryBytes, (*summary).bytes),
 		filters:   newCache[object.ID](keptFilterBytes, func(f filter) int { return entryBytes + 8*len(f) }),
+		shards:    newCache[indexfile.Name](keptShardBytes, func(names indexfile.Names) int { return entryBytes + 8*cap(names) }),
 		lists:     newCache[listKey](keptListBytes, func(l *indexfile.List) int { return entryBytes + l.Bytes() }),
 		proofs:    newCache[place](keptProofBytes, func(p *proof) int { return entryBytes + p.Bytes() }),
 		sums:      newCache[sumKey](keptSums, func(indexfile.ShortSum) int { return 1 }),
 		pairings:  newCache[pairing](keptSums, func(bool) int { return 1 }),
-		shelf:     shelf{dir: dir},
+		shelf:     shelf{dir: dir, spare: map[content]int{}, maxSpare: maxSpareBytes},
 		budget:    newBudget(),
 
 		catalogBytes: maxCatalogBytes,

@@ -292,6 +292,9 @@ func (c *check) judgeNew() (err error) {
 // judgeReadable refuses a file that is plainly a broken index, whatever was in its place. See also [Step.CheckReplacements].
 func (c *check) judgeReadable(known *summary) error {
 	i := c.index
+	if known.Recognized && known.Problem == "" && indexfile.IsMisnamed(i.format, i.At, known.Compression, false) {
+		known = &summary{Recognized: true, Problem: indexfile.ErrMisnamed.Error()}
+	}
 	mayBeAnything := i.format == indexfile.PacmanFiles || (i.format == indexfile.Pacman && indexfile.Stem(i.At) == i.At && !known.Foreign) // any program's file may end in .db
 	if known.Problem == "" || (!known.Recognized && (!known.Undecoded || mayBeAnything)) {
 		return nil

@@ -120,7 +120,16 @@ func (v view) read(ctx context.Context, i *index, earlier []*index, meter *index
 	if file.err != nil && ctx.Err() == nil {
 		return nil, nil, &UnavailableError{Path: i.At, Err: file.err}
 	}
-	return v.keep(ctx, i, p, meter)
+	known, list, err := v.keep(ctx, i, p, meter)
+	if err == nil && known.isShelved {
+		if v.Unsent {
+			earlier = []*index{i}
+		}
+		for _, spare := range earlier {
+			v.shelf.markSpare(spare.content())
+		}
+	}
+	return known, list, err
 }
 
 // keep remembers what a file has been found to hold, unless its reading was interrupted.
@@ -136,7 +145,7 @@ func (v view) keep(ctx context.Context, i *index, p parsed, meter *indexfile.Met
 		p.List, p.undecoded = &indexfile.List{}, true
 		s = &summary{Recognized: s.Recognized, Problem: err.Error()}
 	}
-	s.Undecoded, s.Memory, s.list = p.undecoded, meter.Used(), listKey{p.Digest(), p.way, true}
+	s.Compression, s.Undecoded, s.Memory, s.list = p.compression, p.undecoded, meter.Used(), listKey{p.Digest(), p.way, true}
 	if s.Problem != "" {
 		s.Memory = 0
 	} else if meter.IsSlow() || p.Bytes() > 2*entryBytes { // the smallest are as soon read again

@@ -61,6 +61,8 @@ func (s *Step) checkReplacement(before, after *finder, m *mark, name string) err
 		return unreadable(name, is)
 	case was.Recognized && was.isReadable() && was.Flaw == "" && is.Flaw != "":
 		return unreadable(name, &summary{Problem: is.Flaw})
+	case was.Recognized && was.isReadable() && next.format == indexfile.AptList && is.Unended && !was.Unended:
+		return unreadable(name, &summary{Problem: "it is cut off, since its last line has no end"})
 	case was.isReadable() && was.Primaries.XML != "" && is.Primaries.XML == "":
 		return faultf("make it again", "%q would name no primary list of packages", name)
 	case next.format == indexfile.Conda && was.isReadable() && was.NamesID != is.NamesID:

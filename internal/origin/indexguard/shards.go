@@ -2,6 +2,7 @@ package indexguard
 
 import (
 	"path"
+	"strings"
 
 	"github.com/harborline/slipway/internal/distro/indexfile"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -23,15 +24,16 @@ func (c *check) judgeShards() error {
 		return err
 	}
 	type shard struct {
-		path  string
-		isNew bool
+		path   string
+		record indexfile.Name
+		isNew  bool
 	}
 	var shards []shard
 	err = c.after.withList(c.ctx, c.index, nil, func(_ *summary, list *indexfile.List, _ *indexfile.Meter) error {
 		shards = shards[:0]
 		for r := range list.Records() {
-			if isNew := c.isNew && !old.Has(r); isNew || takes {
-				shards = append(shards, shard{path.Join(c.index.Bases[0], r.Name), isNew})
+			if isNew := c.isNew && !old.Has(r); isNew || (takes && c.shardMayMatter(r.Key())) {
+				shards = append(shards, shard{path.Join(c.index.Bases[0], r.Name), r.Key(), isNew})
 			}
 		}
 		return nil
@@ -47,7 +49,7 @@ func (c *check) judgeShards() error {
 		}
 		one := c.newCheck(f, task{c.mark, fileAsIndex(indexfile.CondaShard, shards[at].path, file)})
 		one.isNew, one.base = shards[at].isNew, base
-		return one.excuse(one.judgeShard())
+		return one.excuse(one.judgeShard(shards[at].record))
 	})
 }
 
@@ -68,15 +70,28 @@ func (c *check) lastShards(known *summary) (old indexfile.Subset, _ error) {
 	return old, err
 }
 
-func (c *check) judgeShard() error {
+func (c *check) shardMayMatter(record indexfile.Name) bool {
+	names, found := c.after.shards.get(record)
+	return !found || names.Intersects(c.all)
+}
+
+func (c *check) judgeShard(record indexfile.Name) error {
 	if c.isNew {
 		if err := c.after.mayRead(c.ctx, c.index); err != nil {
 			return err
 		}
-	} else if known, found := c.after.summaries.get(c.index.content()); found && !known.isShelved && !known.names.Intersects(c.all) {
-		return nil
 	}
-	return c.after.withList(c.ctx, c.index, nil, func(known *summary, list *indexfile.List, _ *indexfile.Meter) error {
+	was, err := c.previous.find(c.index.At)
+	if err != nil {
+		return err
+	}
+	isChecked := contentOf(indexfile.CondaShard, was.Entry) == c.index.content() && strings.Contains(c.index.At, was.Sum.String()) // so it is the one that its record means
+	return c.after.withList(c.ctx, c.index, nil, func(known *summary, list *indexfile.List, meter *indexfile.Meter) error {
+		if isChecked && known != withdrawn {
+			if names, err := list.Names(meter); err == nil {
+				c.after.shards.add(record, names)
+			}
+		}
 		records := list.Mentioning(c.all)
 		if c.isNew {
 			if records = list.Records(); known != withdrawn && !known.isReadable() {

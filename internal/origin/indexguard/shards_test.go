@@ -87,3 +87,16 @@ func TestANewPackageReadsOnlyItsOwnShard(t *testing.T) {
 	head := m.with(t, object.ID{}, packages, testindex.Shards("", "", names[1:]...))
 	m.wantCheap(t, New(""), "a new package", head, m.with(t, head, testindex.Shards("", "", names...)), 10, 1000)
 }
+
+func TestADeletionReadsNoShardThatHasBeenSeenToLackIt(t *testing.T) {
+	t.Parallel()
+	m, guard, packages, names := newMemory(), New(""), map[string]string{}, []string{}
+	guard.summaries = newCache[content](1<<14, (*summary).bytes) // as at the size of a real channel
+	for i := range 100 {
+		names = append(names, fmt.Sprint(i, ".conda"))
+		packages[names[i]] = names[i]
+	}
+	head := m.with(t, object.ID{}, packages, testindex.Shards("", "", names[2:]...))
+	testrepo.Must(head, m.check(t, guard, head, m.with(t, head, map[string]string{names[0]: ""})))
+	m.wantCheap(t, guard, "a second deletion", head, m.with(t, head, map[string]string{names[1]: ""}), 10, 1000)
+}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,11 +19,13 @@ import (
 
 const (
 	// shelfFormat ends each file's name. It must change with what a parser makes of any file, and with how marks are made.
-	shelfFormat = ".6"
+	shelfFormat = ".7"
 	// maxShelfBytes has room for over a thousand of Debian's lists.
 	maxShelfBytes = 1 << 30
 	// shelfGrace is how long a summary stays that the head has no use for, since a request or a stage may.
 	shelfGrace = time.Hour
+	// maxSpareBytes bounds those of lists that have been replaced, or that a dry run has sent. Few are needed again.
+	maxSpareBytes = 16 << 20
 )
 
 // A shelf is a folder with what would take long to work out again after a restart. Each file is about
@@ -30,6 +33,59 @@ const (
 type shelf struct {
 	dir   string // or empty, for one that keeps nothing
 	bytes atomic.Int64
+
+	mu                   sync.Mutex
+	spare                map[content]int // the sizes of some summaries
+	spareBytes, maxSpare int
+}
+
+// markSpare notes a summary that the head may soon have no use for.
+func (s *shelf) markSpare(key content) {
+	size := s.size(key)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if size > 0 && s.spare[key] == 0 {
+		s.spare[key], s.spareBytes = size, s.spareBytes+size
+	}
+}
+
+// takeSpare returns those and forgets them, once they are too many.
+func (s *shelf) takeSpare() (spare map[content]int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.spareBytes > s.maxSpare {
+		spare, s.spare, s.spareBytes = s.spare, map[content]int{}, 0
+	}
+	return spare
+}
+
+// dropSpare deletes the spare summaries that a tree has no use for, once they are too many.
+func (v view) dropSpare() {
+	spare := v.shelf.takeSpare()
+	if spare == nil {
+		return
+	}
+	for i := range v.onShelf {
+		delete(spare, i.content())
+	}
+	for key, size := range spare {
+		if os.Remove(filepath.Join(v.shelf.dir, key.fileName())) == nil { // or else tidy will
+			v.shelf.bytes.Add(-int64(size))
+		}
+	}
+}
+
+// onShelf yields the indexes whose summaries may be there.
+func (v view) onShelf(yield func(*index) bool) {
+	for _, kind := range []labelKind{shelved, unread} {
+		for path := range v.labelled(kind.of("")) {
+			for _, i := range v.mark(path).indexes {
+				if !yield(i) {
+					return
+				}
+			}
+		}
+	}
 }
 
 var errNoShelf = errors.New("there is no room for it")

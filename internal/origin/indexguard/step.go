@@ -57,6 +57,7 @@ func (g *Guard) Compare(ctx context.Context, source Source, before, after object
 	if err != nil {
 		return nil, err
 	}
+	from.dropSpare()
 	to, changed, err := from.moveOn(ctx, after)
 	if err != nil {
 		return nil, err

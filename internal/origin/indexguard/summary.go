@@ -18,8 +18,9 @@ import (
 // A summary is the little that is needed to tell whether a change can matter to an index. It never changes.
 // The exported fields are those that a [shelf] keeps.
 type summary struct {
-	// Recognized and Blank are as in [indexfile.Info].
-	Recognized, Blank bool
+	// Recognized, Blank and Unended are as in [indexfile.Info], and Compression as in [indexfile.Plain].
+	Recognized, Blank, Unended bool
+	Compression                string
 	// Problem, unless empty, is why it can't be read. Undecoded says that its compression is at fault, and Foreign that it is of a kind which isn't read.
 	Problem            string
 	Undecoded, Foreign bool
@@ -50,7 +51,7 @@ var withdrawn = &summary{}
 const maxPools = 64
 
 func newSummary(format indexfile.Format, list *indexfile.List, problem error, meter *indexfile.Meter) (*summary, error) {
-	s := &summary{Recognized: list.Recognized, Blank: list.Blank, Primaries: list.Primaries, Packages: list.Packages}
+	s := &summary{Recognized: list.Recognized, Blank: list.Blank, Unended: list.Unended, Primaries: list.Primaries, Packages: list.Packages}
 	if problem != nil {
 		s.Problem, s.Foreign = fmt.Sprintf("%.300v", problem), errors.Is(problem, indexfile.ErrCompression)
 	}

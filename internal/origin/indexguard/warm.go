@@ -40,6 +40,7 @@ func (g *Guard) Warm(ctx context.Context, source Source, root object.ID) error {
 		return err
 	}
 	g.warming.last = v.catalog
+	v.dropSpare()
 	return v.save(ctx)
 }
 
@@ -76,12 +77,8 @@ func (v view) save(ctx context.Context) error {
 		return nil
 	}
 	keeps := map[string]bool{catalogFile: true}
-	for _, kind := range []labelKind{shelved, unread} {
-		for path := range v.labelled(kind.of("")) {
-			for _, i := range v.mark(path).indexes {
-				keeps[i.content().fileName()] = !v.isWithdrawn(ctx, i.file)
-			}
-		}
+	for i := range v.onShelf {
+		keeps[i.content().fileName()] = !v.isWithdrawn(ctx, i.file)
 	}
 	err := v.shelf.tidy(keeps)
 	if err == nil && (w.saved == nil || w.saved.root != v.root) {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io"
 )
 
@@ -80,6 +81,7 @@ type container struct {
 	checkKind byte
 	ended     *check // of the block that the last call of next has ended, if any
 	trailing  bool   // the file has more than its streams
+	strict    bool   // its checksums must be right
 	textOnly  bool   // so those bytes are left unread
 }
 
@@ -118,7 +120,9 @@ func (f *container) next() (c chunk, data []byte, _ error) {
 		}
 		if c.control = f.take(1)[0]; c.control == controlEnd {
 			c.framing = append(c.framing, controlEnd)
-			f.frame(&c, -f.offset&3)
+			if padding := f.frame(&c, -f.offset&3); f.strict && len(bytes.Trim(padding, "\x00")) > 0 {
+				f.err = unfit("an xz block's padding is wrong")
+			}
 			if sum := f.frame(&c, f.checkSize); f.ended == nil {
 				f.ended = &check{f.checkKind, bytes.Clone(sum)}
 			}
@@ -163,11 +167,27 @@ func (f *container) frameNumber(c *chunk) (n uint64) {
 	return n
 }
 
+// expectSum takes a part of the framing, and its CRC.
+func (f *container) expectSum(part, sum []byte) {
+	if f.strict && f.err == nil && crc32.ChecksumIEEE(part) != binary.LittleEndian.Uint32(sum) {
+		f.err = unfit("the checksum of an xz header or index is wrong")
+	}
+}
+
+// frameSummed is frame for the end of a part that began at a place in the framing, and that ends with its CRC.
+func (f *container) frameSummed(c *chunk, start, count int) []byte {
+	b := f.frame(c, count)
+	end := len(c.framing) - crc32.Size
+	f.expectSum(c.framing[start:end], c.framing[end:])
+	return b
+}
+
 func (f *container) beginStream(c *chunk) {
 	header := f.frame(c, 12)
 	if f.err == nil && !IsXZ(header) {
 		f.err = unfit("it isn't xz")
 	}
+	f.expectSum(header[6:8], header[8:])
 	if f.checkKind, f.checkSize = header[7]&15, 0; f.checkKind > 0 {
 		f.checkSize = 4 << ((f.checkKind - 1) / 3)
 	}
@@ -177,7 +197,7 @@ func (f *container) beginStream(c *chunk) {
 func (f *container) beginBlock(c *chunk) (found bool, _ error) {
 	for f.err == nil {
 		if words := f.frame(c, 1)[0]; words > 0 {
-			f.dictionary, f.filters = dictionaryOf(f.frame(c, 4*int(words)+3))
+			f.dictionary, f.filters = dictionaryOf(f.frameSummed(c, len(c.framing)-1, 4*int(words)+3))
 			return true, f.err
 		}
 		if !f.endStream(c) {
@@ -190,13 +210,16 @@ func (f *container) beginBlock(c *chunk) (found bool, _ error) {
 
 // endStream reads a stream's index, footer and padding, and reports whether another stream follows. If not, it reads all the rest.
 func (f *container) endStream(c *chunk) (more bool) {
-	const checksumAndFooter = 16
+	index := len(c.framing) - 1
 	for left := 2 * f.frameNumber(c); left > 0 && f.err == nil; left-- {
 		f.frameNumber(c)
 	}
-	if footer := f.frame(c, -f.offset&3+checksumAndFooter); f.err == nil && !bytes.HasSuffix(footer, []byte("YZ")) {
+	f.frameSummed(c, index, -f.offset&3+crc32.Size)
+	footer := f.frame(c, 12)
+	if f.err == nil && !bytes.HasSuffix(footer, []byte("YZ")) {
 		f.err = unfit("an xz stream has no footer")
 	}
+	f.expectSum(footer[4:10], footer)
 	for f.err == nil {
 		switch next, err := f.in.Peek(len(magic)); {
 		case IsXZ(next) && f.offset&3 == 0:

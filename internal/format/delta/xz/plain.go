@@ -34,7 +34,6 @@ type plainReader struct {
 	unpacker
 	maxDictionary int
 	reserve       func(bytes int) error
-	unchecked     bool
 	hash          hash.Hash   // of the block so far, or nil
 	unfilters     []*unfilter // of the block, in the order in which they apply
 	// ready is what is left of the last block's text, and then of the last chunk's.
@@ -55,13 +54,13 @@ func NewReaderUpTo(file io.Reader, maxDictionary int, reserve func(bytes int) er
 // NewUncheckedReader is [NewReader] for those who want even a damaged file's text. It spares the checksums' time.
 func NewUncheckedReader(file io.Reader, reserve func(bytes int) error) io.Reader {
 	r := newPlainReader(file, MaxDictionary, reserve)
-	r.unchecked = true
+	r.strict = false
 	return r
 }
 
 func newPlainReader(file io.Reader, maxDictionary int, reserve func(bytes int) error) *plainReader {
 	r := &plainReader{container: newContainer(file), maxDictionary: maxDictionary, reserve: reserve}
-	r.textOnly = true
+	r.textOnly, r.strict = true, true
 	return r
 }
 
@@ -105,7 +104,7 @@ func (r *plainReader) readChunk() error {
 
 func (r *plainReader) beginText() error {
 	r.hash, r.unfilters = nil, nil
-	if !r.unchecked {
+	if r.strict {
 		r.hash = newHash(r.checkKind)
 	}
 	for _, f := range slices.Backward(r.filters) {
@@ -169,6 +168,7 @@ type Block struct {
 func Blocks(file io.Reader) iter.Seq2[*Block, error] {
 	return func(yield func(*Block, error) bool) {
 		f, b := newContainer(file), &Block{with: new(unpacker)}
+		f.strict = true
 		for {
 			c, data, err := f.nextPlain(MaxDictionary)
 			if len(f.filters) > 0 {
