@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/harborline/slipway/internal/base/delay"
+	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/filecheck"
 	"github.com/harborline/slipway/internal/origin/fleet"
@@ -38,6 +39,7 @@ type leaderState struct {
 	largeSorts   *semaphore.Weighted // see [largeSortsAtOnce]
 	preparer     *preparer
 	readAhead    *readAhead
+	searches     *commit.Searches
 	placement    placement
 	successor    atomic.Uint64 // the last that was named
 	asked        sync.Map      // by an old node's address, whether landings need wait for it no longer
@@ -136,10 +138,10 @@ func (l *leadership) lead(ctx context.Context, term uint64) {
 		began:       time.Now(),
 		succeeds:    l.replica.head().Version > 0,
 		register:    register,
-		wideTickets: newWideTickets(),
-		largeSorts:  semaphore.NewWeighted(largeSortsAtOnce),
-		announcer:   newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
-		uploads:     newActiveUploads(ctx, l.replica.leases, l.replicator, l.checker),
+		wideTickets: newWideTickets(), searches: commit.NewSearches(),
+		largeSorts: semaphore.NewWeighted(largeSortsAtOnce),
+		announcer:  newAnnouncer(l.config.Repo.Name, l.gateway, register, l.registrar.originURLs),
+		uploads:    newActiveUploads(ctx, l.replica.leases, l.replicator, l.checker),
 	}
 	leader.preparer = &preparer{publishService: l.publishes, leader: leader, stages: map[string]preparation{}}
 	leader.readAhead = &readAhead{publishService: l.publishes, leader: leader, stages: map[string]stageReadings{}}

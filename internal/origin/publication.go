@@ -99,6 +99,7 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 		}
 	}
 	p.gateway.clock.hear(p.sent)
+	p.findExcluded(ctx)
 	if p.Stage != "" {
 		return p.addToStage(ctx)
 	}
@@ -119,6 +120,14 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 		return state.Result{Err: err}
 	}
 	return (&contender{publication: p}).commit(ctx)
+}
+
+// findExcluded keeps no tree, since its search is only for a warning.
+func (p *publication) findExcluded(ctx context.Context) {
+	if p.Intent != nil && p.Intent.Exclusions != nil {
+		defer p.activity.begin()()
+		p.draft.judge.FindExcluded(ctx, p.leader.searches, p.replica.head().Tree)
+	}
 }
 
 // failUnlessDecided is for a failure outside the log, which another copy of the request may have overtaken, or caused.

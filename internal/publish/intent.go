@@ -148,6 +148,6 @@ func (p *Publisher) showNotes(notes *control.Notes) {
 	warn("this index names packages of which the tree has none; publish them, or if another server has them list their folder in a .slipwaypartial", notes.NoPool)
 	warn("another stage got this file first, and may publish it despite this embargo; look for it with slipway stage show", notes.StagedBefore)
 	if notes.Unsearched {
-		p.Logger.Warn("excluded paths may still be public: there are too many patterns to search for them; look with slipway ls -R")
+		p.Logger.Warn("excluded paths may still be public: there are too many patterns to search for them, or the origin is busy with another such search; look with slipway ls -R")
 	}
 }

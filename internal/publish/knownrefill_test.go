@@ -68,7 +68,7 @@ func TestATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
 		t.Errorf("the notes are %+v", outcome.Notes)
 	}
 
-	// In a large tree it looks in the folders that lead to the tar's files.
+	// In a large tree it looks as far.
 	large := []string{"pool/own/key.db=", "pool/other/far.db="}
 	for i := range 10_000 {
 		large = append(large, fmt.Sprintf("pool/other/%d=", i))
@@ -76,7 +76,7 @@ func TestATarsExclusionNamesAPublishedPathThatItLacks(t *testing.T) {
 	u.mustTar(large...)
 	outcome, err = u.tar(makeTar(t, "pool/own/new=", "passwords.db="), func(p *Publisher) { p.Exclude = rules })
 	check(t, err)
-	if got := outcome.Notes.StillPublic.Paths; !slices.Equal(got, []control.Path{"passwords.db", "pool/own/key.db"}) {
+	if got := outcome.Notes.StillPublic.Paths; !slices.Equal(got, []control.Path{"passwords.db", "pool/other/far.db", "pool/own/key.db"}) {
 		t.Errorf("it names %q", got)
 	}
 }

@@ -180,6 +180,9 @@ type Commit struct {
 	// mentions are those of the restored texts in textsRead.
 	mentions  indexfile.Mentions
 	textsRead map[object.ID]bool
+	// excluded are the paths that [Commit.FindExcluded] has found, unless it has left the tree unsearched.
+	excluded   []string
+	unsearched bool
 	// controlsStage says that the grant has been found to cover all of a rehearsed stage.
 	controlsStage bool
 }

@@ -23,7 +23,7 @@ func newlyExcludedPathsAreNamed(t *transaction) rule {
 	if t.intent.Exclusions == nil {
 		return rule{}
 	}
-	s := &exclusionSearch{transaction: t, given: *t.intent.Exclusions, edited: pathSet{}, noted: pathSet{}}
+	s := &exclusionSearch{transaction: t, given: *t.intent.Exclusions, edited: pathSet{}}
 	s.already = t.newFilter(&s.budget, control.Exclusions{}, t.before)
 	s.commandLine = t.newFilter(&s.budget, control.Exclusions{Patterns: s.given.Patterns}, manifest.Tree{})
 	if t.Sync { // which comes to every excluded path anyway
@@ -41,8 +41,6 @@ type exclusionSearch struct {
 	already, commandLine *filter
 	// edited are the folders whose ignore file the request adds or changes.
 	edited pathSet
-	// noted are the paths that have been named.
-	noted pathSet
 	// byFiles are the noted paths that the command line doesn't exclude.
 	byFiles control.PathList
 }
@@ -98,6 +96,7 @@ func (s *exclusionSearch) refuseSync(context.Context) error {
 
 func (s *exclusionSearch) search(ctx context.Context) error {
 	err := s.searchAll(ctx)
+	s.result.Notes.Unsearched = s.unsearched
 	if errors.Is(err, pathlist.ErrTooCostly) { // which is no reason to refuse a publish that deletes nothing
 		s.result.Notes.Unsearched = true
 		return nil
@@ -105,7 +104,7 @@ func (s *exclusionSearch) search(ctx context.Context) error {
 	return err
 }
 
-// searchAll goes through the folders whose rules have changed, and the paths that the source has skipped.
+// searchAll goes through the folders whose rules have changed, the paths that the source has skipped, and those of [Commit.FindExcluded].
 func (s *exclusionSearch) searchAll(ctx context.Context) error {
 	for _, dir := range s.given.Changed {
 		s.edited[manifest.Join(string(s.Scope), string(dir))] = true
@@ -118,8 +117,12 @@ func (s *exclusionSearch) searchAll(ctx context.Context) error {
 			return err
 		}
 	}
+	paths := slices.Clone(s.excluded)
 	for _, skipped := range s.given.Skipped {
-		path := manifest.Join(string(s.Scope), string(skipped))
+		paths = append(paths, manifest.Join(string(s.Scope), string(skipped)))
+	}
+	slices.SortFunc(paths, manifest.ComparePaths)
+	for _, path := range slices.Compact(paths) {
 		held, err := s.before.Find(ctx, path)
 		if err != nil {
 			return err
@@ -128,69 +131,6 @@ func (s *exclusionSearch) searchAll(ctx context.Context) error {
 			continue
 		}
 		if err := s.visit(ctx, source, manifest.Item{Path: path, Entry: held}); err != nil {
-			return err
-		}
-	}
-	if !s.given.Unremembered {
-		return nil
-	}
-	return s.searchNearby(ctx, source)
-}
-
-// nearbyNames bounds the search for a source that has no last publish, since it is made each time.
-const nearbyNames = 10_000
-
-// searchNearby goes through all of a small scope. In a large one, it lists the folders that the request passes through.
-func (s *exclusionSearch) searchNearby(ctx context.Context, source *filter) error {
-	scope := string(s.Scope)
-	top, err := s.before.Find(ctx, scope)
-	if err != nil || top.Kind != manifest.Dir || s.edited.covers(scope) {
-		return err
-	}
-	if scope == "" {
-		if top.Count, err = s.countAll(ctx, top); err != nil {
-			return err
-		}
-	}
-	if top.Count <= nearbyNames {
-		return s.searchFolder(ctx, source, scope)
-	}
-	room, listed := nearbyNames, pathSet{}
-	for c, err := range s.Changes(ctx) {
-		for dir := c.Path; err == nil && dir != scope && dir != "" && !listed[manifest.Parent(dir)]; {
-			dir = manifest.Parent(dir)
-			listed[dir] = true
-			err = s.searchNames(ctx, source, dir, &room)
-		}
-		if err != nil || room <= 0 {
-			return err
-		}
-	}
-	return nil
-}
-
-// countAll returns how many paths the tree has, or some number above [nearbyNames].
-func (s *exclusionSearch) countAll(ctx context.Context, top manifest.Entry) (count uint64, _ error) {
-	for e, err := range s.before.List(ctx, top, "") {
-		if count += 1 + e.Count; err != nil || count > nearbyNames {
-			return count, err
-		}
-	}
-	return count, nil
-}
-
-// searchNames visits what is directly in a folder, while there is room.
-func (s *exclusionSearch) searchNames(ctx context.Context, source *filter, dir string, room *int) error {
-	*room--
-	folder, err := s.before.Find(ctx, dir)
-	if err != nil || folder.Kind != manifest.Dir {
-		return err
-	}
-	for e, err := range s.before.List(ctx, folder, "") {
-		if *room--; err != nil || *room < 0 {
-			return err
-		}
-		if err := s.visit(ctx, source, manifest.Item{Path: manifest.Join(dir, e.Name), Entry: e}); err != nil {
 			return err
 		}
 	}
@@ -225,11 +165,8 @@ func (s *exclusionSearch) visit(ctx context.Context, source *filter, item manife
 	if err != nil {
 		return err
 	}
-	if !stays.Same(item.Entry) || s.noted[item.Path] {
+	if !stays.Same(item.Entry) {
 		return nil
-	}
-	if s.given.Unremembered && len(s.noted) < nearbyNames+len(s.given.Skipped) { // whose searches overlap
-		s.noted[item.Path] = true
 	}
 	return s.note(ctx, item)
 }

@@ -139,7 +139,7 @@ type Notes struct {
 	StillPublic PathList `json:"still_public,omitzero"`
 	// Dangling are copied or moved symlinks that led somewhere, and from their new place don't.
 	Dangling PathList `json:"dangling,omitzero"`
-	// Unsearched says that there may be more of those, since the patterns were too costly to match.
+	// Unsearched says that there may be more of those, since the patterns were too costly to match, or the search had to wait.
 	Unsearched bool `json:"unsearched,omitempty"`
 	// NoPool are new lists of packages that passed because the tree has no folder for any of those.
 	NoPool PathList `json:"no_pool,omitzero"`
