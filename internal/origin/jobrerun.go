@@ -80,6 +80,9 @@ func (p *publication) refuseRevertedJob(ctx context.Context, before, after objec
 	if p.shared == "" || p.AllowUndo || p.Undoes != "" {
 		return nil
 	}
+	if err := p.awaitJobsRevert(ctx, before, after); err != nil {
+		return err
+	}
 	for _, version := range view(p.replica, func(s *state.State) []uint64 { return s.RevertedJobs(p.by, p.Name) }) {
 		path, err := p.changedAgain(ctx, version, before, after)
 		if errors.Is(err, fail.ErrCorrupt) {
@@ -91,6 +94,24 @@ func (p *publication) refuseRevertedJob(ctx context.Context, before, after objec
 		if path != "" {
 			return commit.Refusal{Err: fail.As(fail.ErrUsage, "nothing was published: another job has used the id %q for version %d, which was reverted, and this would change %q again; "+
 				"if you mean that, give a new --id or --allow-undo", p.Name, version, path)}
+		}
+	}
+	return nil
+}
+
+// awaitJobsRevert lets the state reach the tip if that has just changed a path which the step changes too, since it may be a revert of the same job.
+func (p *publication) awaitJobsRevert(ctx context.Context, before, after object.ID) error {
+	applied := p.replica.head()
+	if p.Stage != "" || applied.Tree == before || !view(p.replica, func(s *state.State) bool { return s.JobHasLanded(p.by, p.Name) }) {
+		return nil
+	}
+	head := manifest.Tree{Nodes: p.replica.store.Nodes(), Root: applied.Tree}
+	for c, err := range manifest.Diff(ctx, commit.Retained(head.Nodes), before, after) {
+		if err != nil {
+			return err
+		}
+		if held, err := head.Find(ctx, c.Path); err != nil || !held.Same(c.Old) { // nothing keeps that tree
+			return p.gateway.sequencer.AwaitTip(ctx)
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ package origin_test
 import (
 	"cmp"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -169,6 +170,42 @@ func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARerunThatRacesItsRevertDoesNotUndoIt(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		c.Publish(files{"first": "version"})
+		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+		defer maker.Close()
+		jobs, reverter := map[string]*control.Client{}, c.Client(c.AdminKey)
+		for _, job := range []string{"first", "again"} {
+			key := t.TempDir() + "/key"
+			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
+			jobs[job] = c.Client(key)
+		}
+		for _, n := range c.Nodes {
+			n.Distance(5 * time.Millisecond)
+		}
+		for lag := range 25 {
+			name := fmt.Sprint("bad-", lag)
+			run := func(job string) (control.Outcome, error) {
+				return change{Request: request{Name: name, Overwrite: true}, Files: files{name: name, name + "." + job: "log"}}.Send(t.Context(), jobs[job])
+			}
+			first := testrepo.Must(run("first"))
+			var racing sync.WaitGroup
+			racing.Go(func() {
+				time.Sleep(time.Duration(lag) * 4 * time.Millisecond)
+				_, _ = run("again") // it is refused if the revert comes first
+			})
+			time.Sleep(50 * time.Millisecond)
+			_, err := change{Request: request{Revert: first.Version}}.Send(t.Context(), reverter)
+			racing.Wait()
+			check(t, err)
+			if acts := actsOf(t, c, control.RecordQuery{Path: control.Path(name)}); len(acts) != 2 {
+				t.Errorf("with a lag of %d: %q", lag, acts)
+			}
+		}
+	})
 }
 
 func TestARerunWithOtherPathsAndBytesReplacesNoRevertedFile(t *testing.T) {

@@ -82,6 +82,12 @@ func (s *State) FindReverted(digest string) Reverted {
 	return Reverted{}
 }
 
+// JobHasLanded reports whether any of a maker's jobs has made a version under a name.
+func (s *State) JobHasLanded(by credential.Identity, name string) bool {
+	job := s.SharedName(by, name, nil)
+	return slices.ContainsFunc(s.Requests.Decisions, func(r *decision) bool { return r.Job == job && r.madeVersion() != 0 })
+}
+
 // RevertedJobs returns the reverted versions that a maker's jobs have made under a name.
 func (s *State) RevertedJobs(by credential.Identity, name string) (versions []uint64) {
 	job := s.SharedName(by, name, nil)
