@@ -106,8 +106,6 @@ A model that tested the rewrite then found three regressions and four older faul
 
 ## What is left
 
-- A list can still [land ahead of its whole pool](bugs/list-lands-ahead-of-its-whole-pool.md), and one key's index can [hold another's file](bugs/one-keys-index-holds-anothers-file.md).
-- A pacman database [in lrzip](bugs/pacman-database-in-a-rare-compression-is-unread.md) isn't read. [conda's shards](bugs/conda-shard-names-a-missing-package.md) now are.
-- Each request's catalog is bounded, but not their sum: several publishes at once, each of a million symlinks, could still pass 1 GiB. That was read, and not tried.
+- An apt list with no `Release` can still [land ahead of its whole pool](bugs/list-lands-ahead-of-its-whole-pool.md), and one key's index can [hold another's file](bugs/one-keys-index-holds-anothers-file.md).
 - A node that is elected before it has read the newest lists reads them for the first publish, whatever that changes. So does the first start after the upgrade, for all lists.
 - A version records 20,000 dates at most. A suite beyond those whose `Release` is taken down before it ever changes has no date.

@@ -14,8 +14,10 @@ import (
 
 // newJudge prepares the request for package commit.
 func (p *publication) newJudge(base *object.ID) *commit.Commit {
+	growth := p.replica.indexes.NewGrowth()
+	p.onClose(growth.Release)
 	return commit.New(commitStore{p}, commit.Request{
-		Request: p.Request, Grant: p.grant, Owner: p.by.OwnersKey(), Unguarded: control.SmallDeletion, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
+		Request: p.Request, Grant: p.grant, Owner: p.by.OwnersKey(), Growth: growth, Unguarded: control.SmallDeletion, BaseTree: base, Expansion: p.expansion, Staged: p.staged,
 		Returned: p.staged != nil && view(p.replica, func(s *state.State) bool { return s.IsReturned(p.FromStage.Name) }),
 		Changes:  func(ctx context.Context) changeSeq { return p.changes(ctx) }, // which whileGranted replaces
 	})

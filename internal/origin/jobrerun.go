@@ -137,7 +137,7 @@ func (p *publication) changedAgain(ctx context.Context, version uint64, before, 
 		if err := cmp.Or(err, pathErr); err != nil {
 			return "", err
 		}
-		if string(path) != c.Path || c.New.Kind == manifest.Dir {
+		if string(path) != c.Path || c.New.Kind == manifest.Dir || filename.KindOf(c.Path) == filename.HashedIndex { // which any job may make or prune
 			continue
 		}
 		was, err := then.Find(ctx, c.Path)

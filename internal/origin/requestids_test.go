@@ -209,6 +209,7 @@ func TestARerunThatRacesItsRevertDoesNotUndoIt(t *testing.T) {
 }
 
 func TestARerunWithOtherPathsAndBytesReplacesNoRevertedFile(t *testing.T) {
+	const hashed = "repodata/0123456789abcdef0123456789abcdef-other.xml"
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"app": "good", "SHA256SUMS": "first", "repodata.json": "first"})
 		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
@@ -219,11 +220,11 @@ func TestARerunWithOtherPathsAndBytesReplacesNoRevertedFile(t *testing.T) {
 			content[job+".log"], content["SHA256SUMS"], content["repodata.json"] = "log", job, "the "+job
 			return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
 		}
-		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", files{"app": "bad"})).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", files{"app": "bad", hashed: "list"})).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
 		_, err := run("second", files{"app": "bad"})
 		wantRefusal(t, err, "which was reverted")
 		_, err = run("third", files{"app": "bad, rebuilt"})
 		wantRefusal(t, err, "which was reverted")
-		testrepo.Must(run("sibling", files{"app": "good", "other": "its own"}))
+		testrepo.Must(run("sibling", files{"app": "good", "other": "its own", hashed: "list"}))
 	})
 }

@@ -35,6 +35,8 @@ type Request struct {
 	Grant control.Grant
 	// Owner is the key whose share of the node's memory it has.
 	Owner string
+	// Growth, unless nil, counts the memory for its symlinks and indexes.
+	Growth *indexguard.Growth
 	// Unguarded is the largest deletion that is never a mass delete.
 	Unguarded control.Deletion
 	// BaseTree is the tree of version Base, or nil if there is none.

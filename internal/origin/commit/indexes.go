@@ -113,7 +113,7 @@ func (t *transaction) indexSource() indexguard.Source {
 		return sums
 	})
 	return indexguard.Source{
-		Nodes: t.nodes, Files: t.store.Files(), Withdrawn: t.store.Withdrawn, Unsent: t.DryRun, Key: t.Owner, Unlimited: t.Grant.Role == credential.Admin,
+		Nodes: t.nodes, Files: t.store.Files(), Withdrawn: t.store.Withdrawn, Unsent: t.DryRun, Key: t.Owner, Growth: t.Growth, Unlimited: t.Grant.Role == credential.Admin,
 		TakenDown: func(sum indexfile.ShortSum) bool { return takenDown()[sum] },
 	}
 }
@@ -146,6 +146,8 @@ func (t *transaction) explainIndexError(err error) error {
 	fault, isFault := errors.AsType[indexguard.Fault](err)
 	unavailable, isUnavailable := errors.AsType[*indexguard.UnavailableError](err)
 	switch {
+	case errors.Is(err, indexguard.ErrCrowded):
+		return &control.RetryError{Reason: err.Error()}
 	case isFault && fault.Final:
 		return refuse(fail.ErrUsage, "nothing was published: %v", fault)
 	case isFault && t.RestoredTree != nil:

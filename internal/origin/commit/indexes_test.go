@@ -41,7 +41,7 @@ func TestAListOfPackagesKeepsWhatItNames(t *testing.T) {
 		{name: "no pool here", base: "r/dists/s/", send: list, want: "+r/dists/s/Packages", noPool: "r/dists/s/Packages"},
 		{name: "no pool here, as declared", base: "r/dists/s/ r/.slipwaypartial=/pool/", send: list, want: "+r/dists/s/Packages"},
 		{name: "no pool here, as before", base: list, send: list + ",,Filename:pool/b.deb", want: "~r/dists/s/Packages", noPool: "r/dists/s/Packages"},
-		{name: "no pool, beside the index", base: "r/Release= r/Release.gpg=", send: "r/Packages=Filename:./a.deb", want: `names "r/a.deb"`},
+		{name: "no pool, beside the index", base: "r/Release= r/Release.gpg=", send: "r/Packages=Filename:./a.deb", want: "+r/Packages", noPool: "r/Packages"},
 		{name: "other packages beside the index", base: "r/b.deb=", send: "r/Packages=Filename:./a.deb", want: `names "r/a.deb"`},
 		{name: "the pool has gone", base: pool, meanwhile: "-r/pool", send: list, want: `names "r/pool/a.deb"`},
 		{name: "the pool went long ago", base: "r/dists/s/Packages=", send: list, want: `names "r/pool/a.deb"`},
@@ -474,7 +474,7 @@ func TestNoClientIsSentToAListAheadOfItsWholePool(t *testing.T) {
 		{name: "with a new list", base: "dists/s/source/Sources=Filename:pool/b", send: release + list, want: missing},
 		{name: "with the pool", base: list + "pool/", send: release + "pool/a=", want: "+dists/s/Release +pool/a"},
 		{name: "as declared", base: list + ".slipwaypartial=/pool/", send: release, want: "+dists/s/Release"},
-		{name: "as clients had it before", base: "dists/s/Release= dists/s/source/Sources=Filename:pool/b", send: list, want: "~" + name, noPool: name},
+		{name: "as clients had it before", base: "dists/s/Release=MD5Sum:,_00_0_other dists/s/source/Sources=Filename:pool/b", send: list, want: "~" + name, noPool: name},
 		{name: "a flat one", base: "Sources=Filename:pool/a", send: "Release=MD5Sum:,_00_15_Sources", want: missing},
 	})
 }

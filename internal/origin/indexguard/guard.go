@@ -49,6 +49,8 @@ type Source struct {
 	Unlimited bool
 	// Key is whose share of the memory it reads indexes with.
 	Key string
+	// Growth, unless nil, counts the catalogs that it makes.
+	Growth *Growth
 }
 
 // A Guard has what all of a node's requests share. It is safe for concurrent use.
@@ -69,6 +71,7 @@ type Guard struct {
 
 	tuning
 	catalogBytes int // the most that a request may bring a catalog to
+	growing      growing
 	budget       *budget
 	parsing      keylock.Set[content]
 }
@@ -151,7 +154,7 @@ func (g *Guard) view(ctx context.Context, source Source, root object.ID) (v view
 		}
 	}
 	if known != nil {
-		v, _, err = view{g, source, known}.moveTo(ctx, root, 0)
+		v, _, err = view{g, source, known}.moveTo(ctx, root, false)
 	}
 	if (known == nil || err != nil) && ctx.Err() == nil { // the last tree may have expired
 		v, err = g.survey(ctx, source, root)

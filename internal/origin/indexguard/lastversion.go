@@ -59,14 +59,22 @@ func (c *check) excusesPool(last lastVersion) (bool, error) {
 	return !waited, err
 }
 
-// awaitsRelease reports whether apt's list has no Release in its folder, or in any up to dists.
+// awaitsRelease reports whether apt's list has no Release that lists files in its folder, or in any up to dists.
 func (f *finder) awaitsRelease(list *index) (bool, error) {
 	if list.format != indexfile.AptList {
 		return false, nil
 	}
 	root, inDists := indexfile.ArchiveRoot(list.At)
 	for dir := path.Dir(list.At); ; dir = path.Dir(dir) {
-		if release, err := f.firstOf(dir, "InRelease", "Release"); release.Kind == manifest.File || err != nil {
+		release, err := f.firstOf(dir, "InRelease", "Release")
+		if release.Kind == manifest.File {
+			known, err := f.summarize(f.ctx, fileAsIndex(indexfile.Release, release.Path, release))
+			if isUnavailable(err) { // so its own check will say what is wrong
+				return false, nil
+			}
+			return err == nil && !known.Recognized, err
+		}
+		if err != nil {
 			return false, err
 		}
 		if !inDists || path.Dir(dir) == root {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -181,6 +182,44 @@ func TestATreeMayHaveOnlySoManyMarks(t *testing.T) {
 	testrepo.Must(guard.Compare(t.Context(), admin, object.ID{}, large))
 	if err := m.check(t, guard, large, m.set(t, large, "dists/0/source/Sources", m.file("\n"))); err != nil {
 		t.Errorf("an update gave %v", err)
+	}
+}
+
+func TestLargeRequestsShareTheRoomForMarks(t *testing.T) {
+	m, guard := newMemory(), New("")
+	guard.catalogBytes = 200 << 10
+	compare := func(growth *Growth, folder string, links int) error {
+		entries, source := map[string]manifest.Entry{}, m.source()
+		for i := range links {
+			entries[fmt.Sprint(folder, "/", i)] = manifest.Entry{Kind: manifest.Symlink, Target: "../file"}
+		}
+		source.Growth = growth
+		_, err := guard.Compare(t.Context(), source, object.ID{}, m.setAll(t, object.ID{}, entries))
+		return err
+	}
+	first, second := guard.NewGrowth(), guard.NewGrowth()
+	testrepo.Must(0, compare(first, "a", 500))
+	if err := compare(second, "b", 500); !errors.Is(err, ErrCrowded) {
+		t.Errorf("a second large one gave %v", err)
+	}
+	testrepo.Must(0, compare(guard.NewGrowth(), "small", 10))
+	first.Release()
+	testrepo.Must(0, compare(second, "b", 500))
+}
+
+// It isn't parallel, since it counts the process's allocations.
+func TestSavingACatalogTakesLittleMemory(t *testing.T) {
+	c, saved := newCatalog(), &New(t.TempDir()).shelf
+	for i := range 50 * savedMarks {
+		name := fmt.Sprint("repos/os/x86_64/package-", i)
+		c.put(name, &mark{path: name, isLink: true, labels: []label{watches.of(name)}})
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	testrepo.Must(0, saved.putCatalog(c))
+	runtime.ReadMemStats(&after)
+	if took, back := int(after.TotalAlloc-before.TotalAlloc), saved.catalog(); took > c.bytes/3 || back.bytes != c.bytes {
+		t.Errorf("it took %d bytes for a catalog of %d, and gave one of %d", took, c.bytes, back.bytes)
 	}
 }
 

@@ -25,23 +25,26 @@ var errTooManyMarks = Fault{
 	Advice:  "delete some, or give the nodes more memory and publish with the admin's key", Final: true,
 }
 
-// moveTo returns the view of another tree. It reads only what differs. It refuses a catalog of more than most bytes, unless that is 0.
-func (v view) moveTo(ctx context.Context, root object.ID, most int) (view, changes, error) {
+// moveTo returns the view of another tree. It reads only what differs. isOwn says that a request makes it, so that limits apply.
+func (v view) moveTo(ctx context.Context, root object.ID, isOwn bool) (view, changes, error) {
 	if root == v.root && !v.hasUnread() {
 		return v, changes{}, nil
 	}
 	m := v.newMove(root)
 	if root == v.root {
 		m.next.ownBytes = v.ownBytes
-	} else {
-		m.most = most
+	} else if isOwn {
+		if m.growth, m.began = v.Growth, v.bytes; !v.Unlimited {
+			m.most = max(v.catalogBytes, v.bytes+spareBytes)
+		}
 	}
 	for c, err := range manifest.ParallelDiff(ctx, v.Nodes, v.root, root) {
 		if err != nil {
 			return view{}, changes{}, err
 		}
-		if m.take(c); m.isPastLimit(0) {
-			return view{}, changes{}, errTooManyMarks
+		m.take(c)
+		if err := m.checkRoom(0); err != nil {
+			return view{}, changes{}, err
 		}
 	}
 	if err := m.run(ctx); err != nil {
@@ -63,6 +66,9 @@ type move struct {
 	*spread
 	next view
 	most int
+	// growth, unless nil, is that of the request whose tree it leads to. began is the first catalog's bytes.
+	growth *Growth
+	began  int
 	// goesOn, if set, takes the errors of single marks, which then stop nothing.
 	goesOn func(error)
 }
@@ -71,7 +77,13 @@ func (v view) newMove(root object.ID) *move {
 	return &move{spread: newSpread(v.catalog), next: view{v.Guard, v.Source, v.draft(root)}}
 }
 
-func (m *move) isPastLimit(more int) bool { return m.most > 0 && m.next.bytes+more > m.most }
+// checkRoom takes some bytes that the catalog has yet to count.
+func (m *move) checkRoom(more int) error {
+	if m.most > 0 && m.next.bytes+more > m.most {
+		return errTooManyMarks
+	}
+	return m.growth.reach(m.next.bytes+more-m.began, m.next.bytes+more, m.next.catalogBytes)
+}
 
 func isMarked(path string, e manifest.Entry) bool {
 	return e.Kind == manifest.Symlink || (e.Kind == manifest.File && indexfile.HasIndexName(path))
@@ -144,8 +156,8 @@ func (m *move) remake(ctx context.Context, paths pathSet, again func(*finder, *m
 			if old == nil {
 				return nil
 			}
-			if made[i], errs[i] = again(f, old); made[i] != nil && m.isPastLimit(int(grown.Add(int64(made[i].bytes()-old.bytes())))) {
-				return errTooManyMarks
+			if made[i], errs[i] = again(f, old); made[i] != nil {
+				return m.checkRoom(int(grown.Add(int64(made[i].bytes() - old.bytes()))))
 			}
 			return nil
 		})

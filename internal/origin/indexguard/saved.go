@@ -2,6 +2,8 @@ package indexguard
 
 import (
 	"cmp"
+	"encoding/gob"
+	"io"
 	"slices"
 	"sync"
 
@@ -14,8 +16,11 @@ import (
 // catalogFile is named for the release, since another may work marks out differently.
 const catalogFile = "catalog-" + release.Version + shelfFormat
 
-// A savedCatalog spares a restart the walk through a tree, and the reading of its indexes.
-// It has the marks' fields one after another, by type, which is many times as quick to decode as the marks would be.
+// savedMarks is how many a savedCatalog has at most.
+const savedMarks = 1024
+
+// A savedCatalog is a part of the file that spares a restart the walk through a tree, and the reading of its indexes.
+// It has some marks' fields one after another, by type, which is many times as quick to decode as the marks would be.
 type savedCatalog struct {
 	Root    object.ID
 	Texts   []string
@@ -25,27 +30,42 @@ type savedCatalog struct {
 }
 
 func (s *shelf) putCatalog(c *catalog) error {
-	saved := savedCatalog{Root: c.root, Texts: make([]string, 0, 8*c.marks.Len()), Numbers: make([]uint64, 0, 16*c.marks.Len())}
-	for m := range c.beneath("") {
-		saved.addMark(m)
-	}
-	return s.put(catalogFile, saved, nil)
+	return s.put(catalogFile, func(w io.Writer) error {
+		parts, part, count := gob.NewEncoder(w), savedCatalog{Root: c.root}, 0
+		for m := range c.beneath("") {
+			part.addMark(m)
+			if count++; count%savedMarks != 0 {
+				continue
+			}
+			if err := parts.Encode(&part); err != nil {
+				return err
+			}
+			part.Texts, part.Numbers = part.Texts[:0], part.Numbers[:0]
+		}
+		return parts.Encode(&part)
+	})
 }
 
 // catalog returns nil if there is none.
 func (s *shelf) catalog() *catalog {
-	var saved savedCatalog
-	if _, found := s.get(catalogFile, &saved); !found {
+	in := s.get(catalogFile)
+	if in == nil {
 		return nil
 	}
 	var marks []*mark
-	for len(saved.Texts) > 0 && !saved.isShort {
-		marks = append(marks, saved.takeMark())
+	for parts := gob.NewDecoder(in); ; {
+		var part savedCatalog
+		part.isShort = parts.Decode(&part) != nil
+		for len(part.Texts) > 0 && !part.isShort {
+			marks = append(marks, part.takeMark())
+		}
+		if part.isShort {
+			return nil
+		}
+		if in.Len() == 0 {
+			return catalogOf(part.Root, marks)
+		}
 	}
-	if saved.isShort {
-		return nil
-	}
-	return catalogOf(saved.Root, marks)
 }
 
 // catalogOf fills both maps in their order, which is quicker than to put each mark.

@@ -6,7 +6,9 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -92,18 +94,11 @@ var errNoShelf = errors.New("there is no room for it")
 
 func (k content) fileName() string { return fmt.Sprintf("%s-%d%s", k.top, k.format, shelfFormat) }
 
-// put writes a value, and bytes that follow it.
-func (s *shelf) put(name string, value any, rest []byte) error {
-	var data bytes.Buffer
-	if err := gob.NewEncoder(&data).Encode(value); err != nil {
-		return err
-	}
-	data.Write(rest)
-	data.Write(binary.LittleEndian.AppendUint32(nil, checksum(name, data.Bytes())))
+// put makes a file as it is written, so that a large one takes no memory.
+func (s *shelf) put(name string, write func(io.Writer) error) error {
 	if s.dir == "" || s.bytes.Load() > maxShelfBytes {
 		return errNoShelf
 	}
-	s.bytes.Add(int64(data.Len()))
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
@@ -111,7 +106,12 @@ func (s *shelf) put(name string, value any, rest []byte) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(data.Bytes())
+	sum := checksum(name)
+	if err = write(io.MultiWriter(file, sum)); err == nil {
+		_, err = file.Write(sum.Sum(nil))
+	}
+	size, _ := file.Seek(0, io.SeekCurrent) // or else tidy will count it
+	s.bytes.Add(size)
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = os.Rename(file.Name(), filepath.Join(s.dir, name))
 	}
@@ -121,36 +121,47 @@ func (s *shelf) put(name string, value any, rest []byte) error {
 	return err
 }
 
-func checksum(name string, data []byte) uint32 {
-	return crc32.Update(crc32.ChecksumIEEE([]byte(name)), crc32.IEEETable, data)
+func checksum(name string) hash.Hash {
+	sum := crc32.NewIEEE()
+	sum.Write([]byte(name))
+	return sum
 }
 
-func (s *shelf) get(name string, value any) (rest []byte, found bool) {
+// get returns nil for a file that is missing or damaged.
+func (s *shelf) get(name string) *bytes.Buffer {
 	if s.dir == "" {
-		return nil, false
+		return nil
 	}
 	data, err := os.ReadFile(filepath.Join(s.dir, name))
-	end := len(data) - crc32.Size
-	if err != nil || end < 0 || binary.LittleEndian.Uint32(data[end:]) != checksum(name, data[:end]) {
-		return nil, false
+	end, sum := max(len(data)-crc32.Size, 0), checksum(name)
+	if sum.Write(data[:end]); err != nil || !bytes.Equal(data[end:], sum.Sum(nil)) {
+		return nil
 	}
-	in := bytes.NewBuffer(data[:end])
-	err = gob.NewDecoder(in).Decode(value)
-	return in.Bytes(), err == nil
+	return bytes.NewBuffer(data[:end])
 }
 
 func (s *shelf) putSummary(key content, known *summary, names []byte) error {
-	return s.put(key.fileName(), known, names)
+	return s.put(key.fileName(), func(w io.Writer) error {
+		err := gob.NewEncoder(w).Encode(known)
+		if err == nil {
+			_, err = w.Write(names)
+		}
+		return err
+	})
 }
 
 func (s *shelf) summary(key content) (_ *summary, names indexfile.Names, found bool) {
 	known := &summary{isShelved: true}
-	rest, found := s.get(key.fileName(), known)
+	in := s.get(key.fileName())
+	if in == nil || gob.NewDecoder(in).Decode(known) != nil {
+		return known, nil, false
+	}
+	rest := in.Bytes()
 	names = make(indexfile.Names, len(rest)/8)
 	for i := range names {
 		names[i] = indexfile.Name(binary.LittleEndian.Uint64(rest[8*i:]))
 	}
-	return known, names, found
+	return known, names, true
 }
 
 // size is 0 for a summary that it lacks.

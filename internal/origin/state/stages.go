@@ -121,7 +121,7 @@ type Revision struct {
 	Base   uint64 `json:"base,omitempty"`
 	// TakesOut says that it may take a file out of the stage.
 	TakesOut bool `json:"takes_out,omitempty"`
-	// Shared and Digest are as in [Publish]. They are kept only for a job's named request.
+	// Shared and Digest are as in [Publish]. They are kept only for a named request.
 	Shared string `json:"shared,omitempty"`
 	Digest string `json:"digest,omitempty"`
 	// Seconds are the keys under which its job has been run again.

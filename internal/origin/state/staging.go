@@ -119,7 +119,7 @@ func (s *State) stage(g Staging, now time.Time) (all Result) {
 			}
 			if s.AtVersion9() {
 				made.Before, made.Base, made.TakesOut = g.Before, a.Base, a.TakesOut
-				if a.Shared != "" {
+				if a.Name != "" {
 					made.Shared, made.Digest = a.Shared, a.Digest
 				}
 				if s.Staged.hasLandedSince(g.Stage, g.Before) {

@@ -97,3 +97,16 @@ func TestAJobThatOnlyItsRevisionTellsOfIsKnownUnderAnotherKey(t *testing.T) {
 		t.Errorf("the rerun got %+v", got)
 	}
 }
+
+func TestALastingKeysRequestThatOnlyItsRevisionTellsOfKeepsItsDigest(t *testing.T) {
+	f := newFixture(t)
+	f.must(Command{Time: noon, Staging: &Staging{
+		Stage: "s", To: StageTrees{Tree: object.Sum(nil)},
+		Additions: []Addition{{By: builder, ID: f.NewRequestID(), Name: "build-7", Digest: "asked", Made: true}},
+	}})
+	f.Requests = requests{}
+	f.restoreStagedNames()
+	if got, known := f.Decision(builder, f.NewRequestID(), "build-7"); !known || got.Digest != "asked" {
+		t.Errorf("the rerun got %+v", got)
+	}
+}

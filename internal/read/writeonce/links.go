@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -30,6 +31,9 @@ func (l *Ledger) folderMarks(size uint64, others int) (marks []checkpoint.Tombst
 	return marks
 }
 
+// unmarkedPaths is how far a version's other symlinks are followed, in about 20 ms. A folder has no mark if 0.8.0 deleted it.
+const unmarkedPaths = 10_000
+
 // CheckLinks follows the last change. It fails with a [RewriteError] if a new symlink, in the place of a
 // folder that has been deleted, leads a write-once path to other bytes, or may come to. mayChange says which paths are the publisher's.
 func (l *Ledger) CheckLinks(ctx context.Context, after manifest.Tree, mayChange func(path string) bool) error {
@@ -41,8 +45,12 @@ func (l *Ledger) CheckLinks(ctx context.Context, after manifest.Tree, mayChange 
 		gone[folder] = true
 	}
 	deleted := slices.Sorted(maps.Keys(l.deleted))
+	room := unmarkedPaths
 	for _, link := range l.links {
 		if !l.wasFolder(link, gone) {
+			if err := l.checkGiven(ctx, manifest.Tree{Nodes: after.Nodes}, after, link, &room); err != nil {
+				return err
+			}
 			continue
 		}
 		first, _ := slices.BinarySearch(deleted, link+"/")
@@ -50,7 +58,7 @@ func (l *Ledger) CheckLinks(ctx context.Context, after manifest.Tree, mayChange 
 		if err := l.checkReplaced(ctx, after, link, deleted[first:end], mayChange); err != nil {
 			return err
 		}
-		if err := l.checkGiven(ctx, manifest.Tree{Nodes: after.Nodes}, after, link); err != nil {
+		if err := l.checkGiven(ctx, manifest.Tree{Nodes: after.Nodes}, after, link, new(math.MaxInt)); err != nil {
 			return err
 		}
 	}
@@ -114,15 +122,15 @@ func CheckBehind(ctx context.Context, before, after manifest.Tree, past Tombston
 		if !l.wasFolder(link, nil) {
 			continue
 		}
-		if err := l.checkGiven(ctx, before, after, link); err != nil {
+		if err := l.checkGiven(ctx, before, after, link, new(math.MaxInt)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkGiven checks the paths at which a link gives something new. They may have been deleted long ago.
-func (l *Ledger) checkGiven(ctx context.Context, before, after manifest.Tree, link string) error {
+// checkGiven checks the paths at which a link gives something new. They may have been deleted long ago. It takes from room, and stops when that is used up.
+func (l *Ledger) checkGiven(ctx context.Context, before, after manifest.Tree, link string, room *int) error {
 	checkFile := func(name string, was, is manifest.Entry) error {
 		if is.Kind != manifest.File || (was.Kind == manifest.File && was.Sum == is.Sum) {
 			return nil
@@ -133,7 +141,8 @@ func (l *Ledger) checkGiven(ctx context.Context, before, after manifest.Tree, li
 		return nil
 	}
 	entered := map[string]bool{} // the real folders, since symlinks may go round in circles
-	for links := []string{link}; len(links) > 0; links = links[1:] {
+	for links := []string{link}; len(links) > 0 && *room > 0; links = links[1:] {
+		*room--
 		_, was, oldErr := resolve(ctx, before, links[0])
 		folder, is, newErr := resolve(ctx, after, links[0])
 		if err := cmp.Or(oldErr, newErr, checkFile(links[0], was, is)); err != nil {
@@ -149,6 +158,9 @@ func (l *Ledger) checkGiven(ctx context.Context, before, after manifest.Tree, li
 			name := manifest.Join(links[0], c.Path)
 			if err := cmp.Or(err, checkFile(name, c.Old, c.New)); err != nil {
 				return err
+			}
+			if *room--; *room <= 0 {
+				return nil
 			}
 			if c.New.Kind == manifest.Symlink {
 				links = append(links, name)

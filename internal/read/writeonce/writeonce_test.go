@@ -159,6 +159,16 @@ func TestTooManyDoubtsStillCoverTheFilesThatAreThere(t *testing.T) {
 	}
 }
 
+func TestASymlinkRewritesNoPathWhoseFolderWentWithNoMark(t *testing.T) {
+	simulate(t, testrepo.Files{"44/net.iso": "2", "same/net.iso": "1"}, func(a *archive) {
+		a.past = a.past.With([]checkpoint.Tombstone{{Path: checkpoint.HashPath("43/net.iso"), Sum: object.Sum([]byte("1"))}}, nil) // as 0.8.0 left it
+		testrepo.Must(0, a.publish(testrepo.Files{"43": "-> same"}))
+		if _, refused := errors.AsType[*RewriteError](a.publish(testrepo.Files{"43": "-> 44"})); !refused {
+			t.Error("it landed")
+		}
+	})
+}
+
 func TestASymlinkInAFoldersPlaceLeadsNoPathToOtherBytes(t *testing.T) {
 	const gone = testrepo.Deleted
 	for name, c := range map[string]struct {
