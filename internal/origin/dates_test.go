@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -147,5 +148,39 @@ func TestALeaderThatReadsNoOtherClockEndsNoKey(t *testing.T) {
 		others[0].ClockHangs.Store(false)
 		time.Sleep(10 * time.Second)
 		begin(t, client)
+	})
+}
+
+// The clock's jump stands for the time that the commit took.
+func TestASecondHasOneVersionJustAfterALateCommit(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		const took = 5 * time.Second
+		c.Publish(files{"f": "one"})
+		time.Sleep(3 * took)
+		c.Nodes[0].ClockError.Store(int64(-took))
+		c.Publish(files{"f": "two"})
+		c.Nodes[0].ClockError.Store(0)
+		at := time.Now().Add(-took + time.Second)
+		atOnce, err := headAt(t, c, at)
+		check(t, err)
+		time.Sleep(took)
+		wantHeadAt(t, c, at, atOnce)
+	})
+}
+
+func TestAnAskerWhoseClockIsAheadWaitsForTheOrigins(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		const ahead = 10 * time.Second
+		for _, n := range c.Nodes {
+			n.ClockError.Store(int64(-ahead))
+		}
+		time.Sleep(2 * ahead)
+		first := c.Publish(files{"f": "one"})
+		at := time.Now()
+		var asking sync.WaitGroup
+		asking.Go(func() { wantHeadAt(t, c, at, first+1) })
+		time.Sleep(ahead / 2)
+		c.Publish(files{"f": "two"})
+		asking.Wait()
 	})
 }

@@ -42,6 +42,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -149,7 +150,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		return err
 	}
 	noteIfRestored(objects, raft)
-	r.commits.take() // those were only replayed
+	r.commits.forgetThrough(math.MaxUint64) // those were only replayed
 
 	group, ctx := errgroup.WithContext(ctx)
 	n := newNode(ctx, c, host, r, raft)
@@ -257,7 +258,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.metrics = newPublishMetrics(n.publishes, registry)
 	n.uploads.metrics = n.metrics
 	n.public = serve.New(serve.Config{
-		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce),
+		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce), SettleDates: n.settleDates,
 		HasExpired: func(version uint64) bool { return r.retainedAhead().skips(version) },
 		IsPublic:   r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Hub: r.bundles.Hub, Fence: n.fence.KeyList, OnWarrants: n.registrar.late.takeWarrants, Logger: r.log, Registry: registry,
 		PublicURL: cmp.Or(c.Advertise, "http://"+c.Address()), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,

@@ -109,6 +109,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	progressCall.Handle(calls, n.admin.probe.serveProgress)
 	fence.ContactCall.Handle(calls, n.fence.ServeContact)
 	clockCall.Handle(calls, n.gateway.clock.serve)
+	settleCall.Handle(calls, n.gateway.serveSettle)
 	fleetCall.Handle(calls, n.registrar.serveView)
 	mux.HandleFunc("/v1/peer/", func(w http.ResponseWriter, r *http.Request) {
 		id, isNode := peerID(r)

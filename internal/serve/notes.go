@@ -14,15 +14,16 @@ import (
 
 // The noteHandler passes on what the origin has signed, and says which versions this server holds.
 type noteHandler struct {
-	store      Store
-	board      *bulletin.Board
-	versions   *versionGate
-	gate       *objectGate
-	limits     *limits
-	fence      func() []byte                       // [Config.Fence]
-	onFence    func([]byte) error                  // [Config.OnFence]
-	onWarrants func(context.Context, []byte) error // [Config.OnWarrants]
-	stopping   context.Context
+	store       Store
+	board       *bulletin.Board
+	versions    *versionGate
+	gate        *objectGate
+	limits      *limits
+	fence       func() []byte                       // [Config.Fence]
+	onFence     func([]byte) error                  // [Config.OnFence]
+	onWarrants  func(context.Context, []byte) error // [Config.OnWarrants]
+	settleDates func(context.Context, int64) error  // [Config.SettleDates]
+	stopping    context.Context
 }
 
 func (n *noteHandler) root(w *reply, r *http.Request, number string) error {
@@ -74,6 +75,11 @@ func (n *noteHandler) mirrors(w *reply, r *http.Request, _ string) error {
 
 func (n *noteHandler) head(w *reply, r *http.Request, _ string) error {
 	fresh := r.URL.Query().Has("fresh")
+	if second, err := strconv.ParseInt(r.URL.Query().Get("after"), 10, 64); err == nil && n.settleDates != nil {
+		if err := n.settleDates(r.Context(), second); err != nil {
+			return unavailable{err}
+		}
+	}
 	root, release, err := n.versions.acquireLatest(r.Context(), fresh)
 	if err != nil {
 		return err

@@ -101,6 +101,8 @@ type Config struct {
 	HasExpired func(version uint64) bool
 	// OnWarrants, if set, takes a checkpoint that anyone has sent, unverified.
 	OnWarrants func(context.Context, []byte) error
+	// SettleDates is set on an origin node. It returns once the version of a second, in Unix time, is final.
+	SettleDates func(ctx context.Context, second int64) error
 	// Hub, if set, has the shreds to push to mirrors.
 	Hub *feed.Hub
 	// Fence, if set, returns the key list of a recovery that the server has heard of and is no part of, or nil.
@@ -194,7 +196,7 @@ func (s *Server) newHandlers() (h handlers) {
 	h.shreds = &shredHandler{hub: s.Hub, board: s.Board, gate: s.gate, limits: s.limits, stopping: s.stopping}
 	h.notes = &noteHandler{
 		store: s.Store, board: s.Board, versions: versions, gate: s.gate, limits: s.limits,
-		fence: s.Fence, onFence: s.OnFence, onWarrants: s.OnWarrants, stopping: s.stopping,
+		fence: s.Fence, onFence: s.OnFence, onWarrants: s.OnWarrants, settleDates: s.SettleDates, stopping: s.stopping,
 	}
 	h.status = &statusHandler{
 		store: s.Store, board: s.Board, node: s.Node, versions: versions, limits: s.limits,

@@ -60,6 +60,11 @@ func (c *Client) HeadWithPatch(ctx context.Context, fresh bool) (Head, error) {
 	return c.head(ctx, fresh, url.Values{"patch": {""}})
 }
 
+// HeadAfter is a fresh [Client.Head] that an origin node gives only once the version of some second is final.
+func (c *Client) HeadAfter(ctx context.Context, second time.Time) (Head, error) {
+	return c.head(ctx, true, url.Values{"after": {strconv.FormatInt(second.Unix(), 10)}})
+}
+
 func (c *Client) head(ctx context.Context, fresh bool, query url.Values) (Head, error) {
 	if fresh {
 		query.Set("fresh", "")

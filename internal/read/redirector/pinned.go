@@ -23,7 +23,11 @@ import (
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
-const maxTimes = 4096
+const (
+	maxTimes = 4096
+	// recently is longer than a leader takes to commit a version and correct its date.
+	recently = time.Minute
+)
 
 // The pinnedHandler answers URLs that name a version. They need no visit, and no peer.
 type pinnedHandler struct {
@@ -112,6 +116,8 @@ func (p *pinnedHandler) headAt(ctx context.Context, newest trust.SignedRoot, at 
 	state := p.tree.server.Board.State()
 	date, known := state.Checkpoint.DateOf(newest.Root)
 	settled := known && date.Unix > at.Unix() || state.Heartbeat.Version <= newest.Version && state.Heartbeat.Time.After(checkpoint.SettledAt(at))
+	// A version that commits late is dated anew, and only the origin knows whether that is still to come.
+	settled = settled && (time.Since(at) > recently || !p.tree.files.mirrors.OriginAnswers())
 	if settled && state.Checkpoint.Signed().Version >= newest.Version {
 		if past := p.tree.history.past.Load(); past.hasAll(newest.Version, state) {
 			return session.HeadAmong(past.roots(newest.Version), state.Checkpoint, at)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -55,24 +54,4 @@ func TestTheRedirectorsOwnAdviceWorks(t *testing.T) {
 			}
 		}
 	})
-}
-
-// The leader has yet to date the version anew.
-func TestKnownASecondHasOneVersionJustAfterALateCommit(t *testing.T) {
-	var fault error
-	simulate(t, func(s *site) {
-		s.ShowImmutable("*.deb") // a checkpoint, for the dates
-		s.start()
-		settle()
-		second := time.Now().Truncate(time.Second)
-		url := fmt.Sprint("/at/@", second.Unix(), "/a/InRelease")
-		s.wantBody("1", url)
-		s.Now = func() time.Time { return second }
-		s.release(s.a, s.b)
-		s.start()
-		if got := s.wantStatus(http.StatusOK, url); got.body != "1" {
-			fault = fmt.Errorf("it then has version %s", got.body)
-		}
-	})
-	testbug.Known(t, "at-a-time-gives-two-versions", fault)
 }

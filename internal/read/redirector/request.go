@@ -78,7 +78,7 @@ func newRequest(x serve.Exchange, raw string) *request {
 // so that an update which is under way with the same tool doesn't keep a download old.
 func (r *request) isLoose() bool {
 	isIndex := r.kind == filename.EntryPoint || r.kind == filename.Index || r.kind == filename.HashedIndex || filename.InSuite(r.path)
-	return !isIndex && (r.client == carefulClient || r.client == downloader)
+	return (r.client == carefulClient || r.client == downloader) && (!isIndex || filename.MayBeAnyDatabase(r.path))
 }
 
 // forVisit returns what a visit takes from a request. visit/testdata has what each tool sends.

@@ -114,3 +114,14 @@ func (d *door) obstructFloor() {
 	floor := must(filepath.Glob(d.config.State + "/redirector/*/floor"))[0]
 	must(0, errors.Join(os.Remove(floor), os.MkdirAll(floor+"/obstacle", 0o700)))
 }
+
+func TestANewRedirectorStartsFromTheMirrorsWhileTheOriginIsDown(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.config.Repository.Mirrors = []string{s.a.URL, s.b.URL}
+		s.Origin.Stop()
+		s.start()
+		settle()
+		s.wantBody("1", "/a/InRelease", as(1)...)
+		s.wantStatus(http.StatusFound, "/pool/app_1.deb", as(1)...)
+	})
+}

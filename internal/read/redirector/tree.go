@@ -71,6 +71,9 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	case err != nil:
 		return err
 	case r.isPackage():
+		if r.isLoose() {
+			t.noteDownload(r)
+		}
 		return t.files.deliver(r, from)
 	}
 	t.noteSent(r, true)

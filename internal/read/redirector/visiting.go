@@ -188,6 +188,15 @@ func (t *treeHandler) answer(r *request, from source) (err error) {
 	return err
 }
 
+// noteDownload tells a visit of a write-once file that was given outside it, since a list of hashes may follow. It doesn't wait for the peers.
+func (t *treeHandler) noteDownload(r *request) {
+	if asked := r.forVisit(); !asked.Looks {
+		t.group.Post(r.key, func(v visit.Visit, newest uint64) visit.Visit {
+			return v.Ask(asked, t.offerOf(context.Background(), newest), time.Now())
+		})
+	}
+}
+
 func (t *treeHandler) noteSent(r *request, whole bool) {
 	file := r.path
 	t.post(r.key, func(v visit.Visit) visit.Visit { return v.Sent(file, whole, time.Now()) })

@@ -368,3 +368,30 @@ func TestAVisitThatMayBeSilentForLongOutlastsARestart(t *testing.T) {
 		s.wantBody("1", "/"+b, proxied...)
 	})
 }
+
+func TestAWriteOnceDownloadAgreesWithTheSumsThatFollowIt(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"pool/SHA256SUMS": "of app 1"}, s.a, s.b)
+		s.ShowImmutable("*.deb")
+		s.start()
+		settle()
+		s.wantStatus(http.StatusFound, "/pool/app_1.deb")
+		time.Sleep(moment)
+		s.Publish(testrepo.Files{"pool/app_1.deb": testrepo.Deleted, "pool/app_2.deb": "app 2"}, s.a, s.b)
+		s.replace("of app 2", "pool/SHA256SUMS")
+		s.wantBody("of app 1", "/pool/SHA256SUMS")
+	})
+}
+
+func TestADatabaseThatCurlDownloadsAgreesWithItsSums(t *testing.T) {
+	for _, pair := range [][2]string{{"geoip.db", "SHA256SUMS"}, {"SHA256SUMS", "geoip.db"}, {"core.db", "core.db.sig"}} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.replace("1", pair[:]...)
+			s.wantBody("1", "/"+pair[0])
+			s.replace("2", pair[:]...)
+			time.Sleep(2 * visit.Pause)
+			s.wantBody("1", "/"+pair[1])
+		})
+	}
+}

@@ -76,10 +76,12 @@ func (r *Reader) Checkpoint(ctx context.Context) (*checkpoint.Checkpoint, error)
 }
 
 // HeadAt returns the version that was the head at the end of a second, by the origin's clock.
-// It first waits, for a minute at most, until no version can be dated in that second and have yet to commit.
+// It first waits until that is final, unless the second is over a minute ahead.
 func (r *Reader) HeadAt(ctx context.Context, at time.Time) (version uint64, _ error) {
-	if wait := time.Until(checkpoint.SettledAt(at)); wait <= time.Minute+checkpoint.LateCommit && !delay.For(ctx, wait) {
-		return 0, ctx.Err()
+	if time.Until(at) <= time.Minute {
+		if err := r.awaitSettled(ctx, at); err != nil {
+			return 0, err
+		}
 	}
 	head, err := r.PinOrigin(ctx)
 	if err != nil {
@@ -93,6 +95,21 @@ func (r *Reader) HeadAt(ctx context.Context, at time.Time) (version uint64, _ er
 	return HeadAmong(head.History(ctx), signed, at)
 }
 
+// awaitSettled returns once the origin says that the version of a second is final. One of 0.8.0 can't, so this machine's clock counts too.
+func (r *Reader) awaitSettled(ctx context.Context, at time.Time) error {
+	if !delay.For(ctx, time.Until(checkpoint.SettledAt(at))) {
+		return ctx.Err()
+	}
+	_, err := retry(ctx, r, true, func(ctx context.Context) (wire.Head, error) {
+		head, _, err := hedge.First(ctx, hedge.Waves(r.known().Origins, 1), func(ctx context.Context, c *wire.Client) (wire.Head, error) { return c.HeadAfter(ctx, at) })
+		return head, err
+	})
+	if err != nil {
+		return fmt.Errorf("the origin can't tell which version that was: %w", err)
+	}
+	return nil
+}
+
 // HeadAmong is [Reader.HeadAt] for a caller that has the retained roots, newest first, and knows that the first was still the head after that second.
 func HeadAmong(roots iter.Seq2[trust.SignedRoot, error], signed *checkpoint.Checkpoint, at time.Time) (version uint64, _ error) {
 	when := at.UTC().Format(time.RFC3339)
@@ -102,6 +119,13 @@ func HeadAmong(roots iter.Seq2[trust.SignedRoot, error], signed *checkpoint.Chec
 			return 0, err
 		}
 		date, known := signed.DateOf(root.Root)
+		if !known { // the dates of older versions are displaced too, but a tag has its own
+			for _, t := range signed.Tags() {
+				if !t.Deleted && t.Since != 0 && t.Since <= at.Unix() && at.Unix() < t.Until {
+					return t.Number, nil
+				}
+			}
+		}
 		if !known || (date.Unix <= at.Unix() && at.Unix() < date.Unix+date.Slack) {
 			return 0, fail.As(fail.ErrUnavailable, "the origin can't tell whether version %d was published before or after %s; name a version by its number", root.Version, when)
 		}

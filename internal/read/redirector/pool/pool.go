@@ -125,10 +125,22 @@ func (p *Pool) Run() {
 			delete(watched, url)
 		}
 		signal(p.news)
+		p.awaitRelist()
+	}
+}
+
+// awaitRelist returns once the list or a place may have changed. The reader may get a list while no watched server answers.
+func (p *Pool) awaitRelist() {
+	for {
 		select {
 		case <-p.relist:
 		case <-p.running.Done():
+		case <-time.After(longestPause):
+			if !p.listHasChanged() {
+				continue
+			}
 		}
+		return
 	}
 }
 
