@@ -213,3 +213,21 @@ func TestWithTheOriginDownAPackageIsFoundBehindALongBurst(t *testing.T) {
 		})
 	}
 }
+
+func TestARedirectorThatIsCutFromTheOriginFindsANewlyDeletedPackage(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		s.Origin.Break(freeze)
+		for i := range 100 {
+			s.Publish(testrepo.Files{"news": fmt.Sprint(i)})
+		}
+		s.replace("last", "news")
+		for _, name := range []string{"pool/app_1.deb", "pool/lib_1.deb"} {
+			time.Sleep(spreadFor + time.Second)
+			s.Publish(testrepo.Files{name: testrepo.Deleted}, s.a, s.b)
+			time.Sleep(time.Second)
+			s.wantStatus(http.StatusFound, "/"+name, "User-Agent", apt)
+		}
+	})
+}

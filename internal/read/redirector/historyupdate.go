@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -44,7 +45,7 @@ func (h *history) run(ctx context.Context) {
 		if s := h.cache.Session(); s != nil && current.Version != 0 {
 			r := &revision{past: *h.past.Load(), of: h, session: s}
 			r.versions = slices.Clone(r.versions)
-			if r.update(ctx, current.SignedRoot) {
+			if r.update(ctx, current) {
 				h.behindSince.Store(nil)
 			}
 			if time.Since(pruned) >= pruneEvery {
@@ -73,9 +74,19 @@ func (r *revision) publish() {
 }
 
 // update brings the history up to a version, publishes each step, and reports whether it is then whole.
-func (r *revision) update(ctx context.Context, newest trust.SignedRoot) bool {
+func (r *revision) update(ctx context.Context, newest *offered) bool {
 	r.dropDisowned()
-	r.list(ctx, newest)
+	if _, known := r.index(newest.Version); !known {
+		r.add(&retained{root: newest.SignedRoot})
+	}
+	// Only the origin has the versions that mirrors skip. While it is out of reach, what the newest has deleted doesn't wait for those.
+	if !r.of.offer.mirrors.OriginAnswers() {
+		r.compareSome(ctx, func(v *retained) bool { return !v.failed })
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go r.of.yieldToNext(ctx, newest, cancel)
+	r.list(ctx, newest.Version)
 	r.publish()
 	whole := r.compareAll(ctx)
 	if whole {
@@ -83,6 +94,20 @@ func (r *revision) update(ctx context.Context, newest trust.SignedRoot) bool {
 		r.publish()
 	}
 	return whole && r.Compared >= newest.Version
+}
+
+// yieldToNext calls stop once a later version is on offer while the origin is out of reach, or ctx has ended.
+func (h *history) yieldToNext(ctx context.Context, current *offered, stop func()) {
+	defer stop()
+	select {
+	case <-current.replaced:
+	case <-ctx.Done():
+	}
+	for h.offer.mirrors.OriginAnswers() {
+		if !delay.For(ctx, longestPause) {
+			return
+		}
+	}
 }
 
 // dropDisowned drops the versions that a recovery or a rotation has given up.
@@ -101,28 +126,28 @@ func (r *revision) dropDisowned() {
 	})
 }
 
-// list adds a version, and those below it that the servers have and the history lacks.
-func (r *revision) list(ctx context.Context, newest trust.SignedRoot) {
+func (r *revision) add(versions ...*retained) {
+	r.versions = append(versions, r.versions...)
+	slices.SortFunc(r.versions, func(a, b *retained) int { return cmp.Compare(b.root.Version, a.root.Version) })
+}
+
+// list adds the versions below one that the servers have and the history lacks.
+func (r *revision) list(ctx context.Context, newest uint64) {
 	known := func(version uint64) bool {
 		_, found := r.index(version)
 		return found
 	}
 	var added []*retained
-	if !known(newest.Version) {
-		added = append(added, &retained{root: newest})
-	}
 	whole := true
-	for root, err := range r.session.Retained(ctx, r.Listed, newest.Version, known) {
+	for root, err := range r.session.Retained(ctx, r.Listed, newest, known) {
 		if err != nil {
 			whole = false
 		} else {
 			added = append(added, &retained{root: root})
 		}
 	}
-	r.versions = append(added, r.versions...)
-	slices.SortFunc(r.versions, func(a, b *retained) int { return cmp.Compare(b.root.Version, a.root.Version) })
-	if whole {
-		r.Listed = max(r.Listed, newest.Version)
+	if r.add(added...); whole {
+		r.Listed = max(r.Listed, newest)
 	}
 }
 
@@ -135,6 +160,10 @@ func (r *revision) isOnlyTagged(v, next *retained) bool {
 
 // compareAll compares each version with the next, newest first, and reports whether none is left.
 func (r *revision) compareAll(ctx context.Context) (whole bool) {
+	return r.compareSome(ctx, func(*retained) bool { return true })
+}
+
+func (r *revision) compareSome(ctx context.Context, wanted func(*retained) bool) (whole bool) {
 	var due []int
 	for i := 1; i < len(r.versions); i++ {
 		switch v, next := r.versions[i], r.versions[i-1]; {
@@ -142,7 +171,7 @@ func (r *revision) compareAll(ctx context.Context) (whole bool) {
 			if !v.Next.IsZero() || v.failed {
 				r.versions[i] = &retained{root: v.root}
 			}
-		case v.Next != next.root.ID():
+		case v.Next != next.root.ID() && wanted(v):
 			due = append(due, i)
 		}
 	}
@@ -177,7 +206,7 @@ func (r *revision) compareAll(ctx context.Context) (whole bool) {
 		r.publish()
 	}
 	if r.drop(func(version uint64) bool { return gone[version] }) {
-		return r.compareAll(ctx)
+		return r.compareSome(ctx, wanted)
 	}
 	return whole
 }
