@@ -36,8 +36,10 @@ type Turn struct {
 	Gap       time.Duration `json:"gap,omitempty"`
 	AfterList bool          `json:"after_list,omitempty"`
 	// Failed says that an answer failed before the next turn.
-	Failed  bool    `json:"failed,omitempty"`
-	Company company `json:"company,omitempty"`
+	Failed bool `json:"failed,omitempty"`
+	// Prompted says that it found its entry point [Read.Checking].
+	Prompted bool    `json:"prompted,omitempty"`
+	Company  company `json:"company,omitempty"`
 }
 
 // company is what holding a request has shown of its client.
@@ -161,7 +163,7 @@ func lastIndexFunc(turns []Turn, matches func(Turn) bool) int {
 // since staying fails the command, and dnf gives up before it has asked for the rest.
 func (o Rounds) beginAfresh(r Request) bool {
 	name := nameOf(r.Path)
-	if len(o.since(name, 1)) != 1 {
+	if last := o.since(name, 1); len(last) != 1 || last[0].Prompted {
 		return false
 	}
 	gap, round := o.Turns[len(o.Turns)-1].Gap, o.since(name, 2)
@@ -182,8 +184,8 @@ func isUnbroken(round []Turn) bool {
 }
 
 // add notes a request that follows a silence.
-func (o *Rounds) add(r Request, quiet time.Duration, seen company) {
-	turn := Turn{Name: nameOf(r.Path), Gap: quiet, AfterList: o.Listed, Company: seen}
+func (o *Rounds) add(r Request, quiet time.Duration, seen company, prompted bool) {
+	turn := Turn{Name: nameOf(r.Path), Gap: quiet, AfterList: o.Listed, Company: seen, Prompted: prompted}
 	o.Listed, o.Together = false, o.Together || seen == together
 	if len(o.Turns) == 0 {
 		o.First = turn.Name

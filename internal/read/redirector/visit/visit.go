@@ -111,7 +111,8 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 		if v.holdsAnother(r) {
 			seen = together
 		}
-		v.Rounds.add(r, quiet, seen)
+		i := v.find(r.Path)
+		v.Rounds.add(r, quiet, seen, i >= 0 && v.Reads[i].Checking)
 	}
 	switch i := v.find(r.Path); {
 	case verdict == move:

@@ -351,3 +351,26 @@ func TestTheFirstDownloadIsSyncedAndStandsForTheRest(t *testing.T) {
 	c.newest++
 	c.want(1, c.ask(second, Request{Path: "image.sig"}))
 }
+
+func TestADnfThatWasAtAPromptWhileItsVersionWasLostIsRefused(t *testing.T) {
+	c := newClient(t, true)
+	ask := func(after time.Duration, repository string) uint64 {
+		r := Request{Path: repository + "/repomd.xml"}.From("GET", "", filename.EntryPoint, false)
+		if c.ask(after, r) < c.newest {
+			c.Visit = c.Lost(r, c.offer(), c.now)
+		}
+		if c.Version < c.newest {
+			c.Visit = c.Sent(r.Path, false, c.now)
+		}
+		return c.Version
+	}
+	ask(0, "a")
+	ask(0, "b")
+	c.ask(0, Request{Path: "a/repomd.xml.asc"})
+	c.newest++
+	c.want(1, ask(2*Pause, "a"))
+	for range 3 {
+		c.want(1, ask(Moment/5, "a"))
+	}
+	c.want(2, ask(2*Pause, "a"))
+}
