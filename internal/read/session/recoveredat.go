@@ -23,7 +23,7 @@ func (s *Session) RecoveredAt(ctx context.Context) int64 {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	signed, err := s.holder.Checkpoint(ctx, s.reader.state.chain(), nil)
+	signed, err := s.reader.fetchCheckpoint(ctx, s.holder)
 	if err != nil {
 		return 0
 	}

@@ -66,12 +66,19 @@ func (r *Reader) Checkpoint(ctx context.Context) (*checkpoint.Checkpoint, error)
 		if err != nil {
 			return nil, fmt.Errorf("no server gives a checkpoint: %w", err)
 		}
-		chain := r.state.chain()
-		signed, err := from.Checkpoint(ctx, chain, nil)
-		if errors.Is(err, fail.ErrNotFound) || (err == nil && signed.Position().KeySeq < chain.Seq()) {
+		keySeq := r.state.chain().Seq()
+		signed, err := r.fetchCheckpoint(ctx, from)
+		if errors.Is(err, fail.ErrNotFound) || (err == nil && signed.Position().KeySeq < keySeq) {
 			return nil, fail.As(fail.ErrUnavailable, "%s has no checkpoint under the current key", from)
 		}
 		return signed, err
+	})
+}
+
+// fetchCheckpoint returns a server's, after any key list that it needs.
+func (r *Reader) fetchCheckpoint(ctx context.Context, from *wire.Client) (*checkpoint.Checkpoint, error) {
+	return verify(ctx, r, from, nil, func(chain *trust.Chain, _ []byte) (*checkpoint.Checkpoint, error) {
+		return from.Checkpoint(ctx, chain, nil)
 	})
 }
 
