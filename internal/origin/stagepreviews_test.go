@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/slipway/internal/format/object"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -29,7 +28,7 @@ func countingReads(reads *atomic.Int64) func() vfs.FS {
 	}
 }
 
-func TestKnownATakeOutReadsOnlyItsOwnRevisions(t *testing.T) {
+func TestATakeOutMakesNoAdditionReadEveryRevision(t *testing.T) {
 	t.Parallel()
 	var reads atomic.Int64
 	testcluster.Simulate(t, testcluster.Options{FS: countingReads(&reads)}, func(t *testing.T, c *cluster) {
@@ -43,11 +42,9 @@ func TestKnownATakeOutReadsOnlyItsOwnRevisions(t *testing.T) {
 		before := reads.Load()
 		testrepo.Must(takeOut("s", "replaced").Send(t.Context(), client))
 		stageFiles(t, client, "s", files{"next": "next"})
-		var fault error
 		if made := reads.Load() - before; made >= jobs/2 {
-			fault = fmt.Errorf("it and the next addition read the packs %d times", made)
+			t.Errorf("it and the next addition read the packs %d times", made)
 		}
-		testbug.Known(t, "take-out-reads-every-revision", fault)
 	})
 }
 

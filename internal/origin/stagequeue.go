@@ -280,6 +280,7 @@ func (g *stageGroup) judge(a *addition, verdict *state.Addition) error {
 	verdict.Counts = state.Counts{result.Added, result.Changed, result.Deleted}
 	g.revisions = append(g.revisions, revision)
 	g.preview.Root, g.preview.Of = result.Root, stage.Extent{} // until the log has the revision
+	g.stageObjects().Uncover(a.ctx, &g.preview, revision, g.head)
 	return nil
 }
 

@@ -163,3 +163,61 @@ func TestACarriedPreviewIsAsOneMadeAfresh(t *testing.T) {
 		t.Errorf("only %d previews were carried over a change to a staged path, and %d over a staged folder's making", overruled, madeByBoth)
 	}
 }
+
+func TestAPreviewAfterATakeOutIsAsOneMadeAfresh(t *testing.T) {
+	o := Objects{Store: testrepo.Must(store.Open(t.TempDir(), store.Options{NoReserve: true})), Scratch: t.TempDir()}
+	defer o.Store.Close()
+	ctx, put, uncovered := t.Context(), o.Store.Put, 0
+	paths := []string{"a/1", "a/2", "a/b/1", "a/b/2", "a/b/c/1", "d/1", "e", "a/b", "e/1"}
+	for seed := range uint64(600) {
+		random, head := rand.New(rand.NewPCG(seed, 0)), commit.Head{}
+		edit := func(root manifest.Entry, count int, deletes bool) manifest.Entry {
+			for range count {
+				c := link(paths[random.IntN(len(paths)-2*int(seed%3%2))], fmt.Sprint(random.IntN(5)))
+				if deletes {
+					c.New = manifest.Entry{}
+				}
+				options := manifest.ApplyOptions{Stamp: head.Stamp, Overwrite: true, Put: put}
+				if result, err := (manifest.Tree{Nodes: o.nodes(), Root: root.Tree}).Apply(ctx, listed([]manifest.Change{c}), options); err == nil {
+					root = result.Root
+				}
+			}
+			return root
+		}
+		for range 12 {
+			head.Stamp++
+			next := edit(manifest.Entry{Tree: head.Tree}, 1, false)
+			head.Tree, head.Count = next.Tree, next.Count
+		}
+		var stage state.Stage
+		preview := testrepo.Must(o.Preview(ctx, stage, head, Preview{}, put))
+		for range 8 {
+			takesOut := random.IntN(2) == 0
+			after := edit(preview.Root, 2, takesOut || random.IntN(6) == 0)
+			r := testrepo.Must(o.Write(ctx, Effect{Head: head, Before: preview.Root.Tree, After: after.Tree, TakesOut: takesOut, Base: new(object.ID), Preview: &preview}, put))
+			if r.IsEmpty() {
+				continue
+			}
+			stage.StageTrees = testrepo.Must(o.Extend(ctx, stage, []Revision{r}, put))
+			stage.Last++
+			stage.Revisions, preview.Root = append(stage.Revisions, state.Revision{Number: stage.Last}), after
+			o.Uncover(ctx, &preview, r, head)
+			fresh := testrepo.Must(o.Preview(ctx, stage, head, Preview{}, put))
+			if !preview.Outdated && len(r.uncovered) > 0 {
+				uncovered++
+				for c, err := range manifest.DiffStamps(ctx, o.nodes(), preview.Root.Tree, fresh.Root.Tree) {
+					t.Errorf("seed %d: they differ in %+v", seed, testrepo.Must(c, err))
+				}
+				for _, c := range r.uncovered {
+					if !preview.quiet.has(c.Path) || preview.Root.Count != fresh.Root.Count {
+						t.Errorf("seed %d: got %+v, want %+v", seed, preview, fresh)
+					}
+				}
+			}
+			preview = fresh
+		}
+	}
+	if uncovered < 200 {
+		t.Errorf("only %d take-outs kept their previews", uncovered)
+	}
+}

@@ -165,30 +165,36 @@ func (o Objects) PathOf(ctx context.Context, found state.Stage, file object.ID) 
 	return path
 }
 
-// writeFacts also tells the preview of each step, and reports whether one may take a file out.
-func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Writer) (mayTakeOut bool, err error) {
+// writeFacts also tells the preview of each step, and the revision of those that may take a file out.
+func (e Effect) writeFacts(ctx context.Context, nodes manifest.Loader, to io.Writer, r *Revision) (err error) {
 	if e.expected, err = e.rightlyExpected(ctx, nodes); err != nil {
-		return false, err
+		return err
 	}
 	out := bufio.NewWriter(to)
 	quiet := pathSet{}
 	for s, err := range e.steps(ctx, nodes) {
 		if err != nil {
-			return false, err
+			return err
 		}
-		mayTakeOut = mayTakeOut || s.mayTakeOut()
+		r.mayTakeOut = r.mayTakeOut || s.mayTakeOut()
 		if s.published.Same(s.New) {
 			quiet.add(s.Path)
 		}
-		if (s.mayTakeOut() || s.has(takesOut)) && (s.published.Kind != manifest.Absent || e.Preview.hidesHead) {
+		switch {
+		case !s.mayTakeOut() && !s.has(takesOut):
+		case e.Preview.hidesHead:
+			e.Preview.Outdated = true
+		case s.has(takesOut) && isLeaf(s.Old) && s.published.Kind != manifest.Dir && len(r.uncovered) < maxOverruled:
+			r.uncovered = append(r.uncovered, manifest.Change{Path: s.Path, New: s.published})
+		case s.published.Kind != manifest.Absent:
 			e.Preview.Outdated = true
 		}
 		if _, err := out.Write(appendFacts(out.AvailableBuffer(), s)); err != nil {
-			return false, err
+			return err
 		}
 	}
 	maps.Copy(e.Preview.quiet, quiet)
-	return mayTakeOut, out.Flush()
+	return out.Flush()
 }
 
 // rightlyExpected says, of each path at which a request with no base expects something, whether the head has that.
