@@ -118,6 +118,7 @@ func Open(c Config, log *slog.Logger) (*Mirror, error) {
 			return nil, err
 		}
 		m.name, m.pseudonym = key.Name, key.Pseudonym("watermark")
+		m.sources.passes.key = key
 		origin, err := control.Open(repo, c.Key, checkInTimeout)
 		if err != nil {
 			return nil, err

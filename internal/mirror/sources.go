@@ -30,6 +30,7 @@ const drawnRelays = 8
 // the origin's nodes.
 type sources struct {
 	counter   *quota.Counter // of all that comes from them
+	passes    *passTransport
 	transport *fetch.MeteredTransport
 	pool      *fetch.Pool
 	tagPool   *fetch.Pool // see [tagKeeper]
@@ -67,13 +68,15 @@ type sources struct {
 
 func newSources(repo config.Repo, downloadLimit units.Rate, log *slog.Logger) *sources {
 	plain := wire.NewLimitedHTTPClient(downloadLimit)
-	counter := &quota.Counter{RoundTripper: plain.Transport}
+	passes := &passTransport{base: plain.Transport}
+	counter := &quota.Counter{RoundTripper: passes}
 	direct := &http.Client{Transport: counter}
 	transport := fetch.Transport(direct.Transport, downloadLimit)
 	metered := &http.Client{Transport: transport}
 	sparing := &sparingTransport{base: transport}
 	s := &sources{
 		counter:    counter,
+		passes:     passes,
 		transport:  transport,
 		tagPool:    fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),
 		pool:       fetch.NewPool(fetch.PoolOptions{Logger: log, Limit: downloadLimit}),

@@ -38,6 +38,7 @@ func (s *Server) Reroute(routes []Route, tree Handler) {
 		}
 	}
 	s.port.AnswerDirectly()
+	s.passes = nil
 	s.urls.aliases, s.urls.onlyTree = []Alias{{urlPath: "/"}}, true
 	s.router.alias = route{name: "tree", method: http.MethodGet, handle: adapt(tree)}
 	metrics, _ := findRoute(s.router.api, "/metrics")

@@ -96,7 +96,7 @@ func TestAResponseKeepsItsClassToItsLastByte(t *testing.T) {
 	s.publish(files{"f": "content"})
 	s.want(s.do("/watch?after=0"), 200)
 	s.stop()
-	if sent := s.server.port.Link.SentAs; sent(uplink.Reading) != 0 || sent(uplink.Announcing) == 0 {
-		t.Errorf("%d bytes went as a reader's, and %d as an announcement", sent(uplink.Reading), sent(uplink.Announcing))
+	if sent := s.server.port.Link.SentAs; sent(uplink.Reading) != 0 || sent(uplink.Unproven) == 0 {
+		t.Errorf("%d bytes went as a reader's, and %d as an announcement", sent(uplink.Reading), sent(uplink.Unproven))
 	}
 }

@@ -54,7 +54,7 @@ func (w *reply) Write(p []byte) (n int, err error) {
 	if w.settled {
 		return len(p), nil
 	}
-	if class := w.class(); len(p) >= minDirect && (class == uplink.Relaying || class == uplink.Staging) {
+	if class := w.class(); len(p) >= minDirect && (class == uplink.Relaying || class == uplink.Unproven || class == uplink.Staging) {
 		n, err = w.conn.WriteAtOnce(w.ResponseWriter, p)
 	} else {
 		n, err = w.ResponseWriter.Write(p)

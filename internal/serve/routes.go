@@ -170,7 +170,7 @@ func (ro *router) routeWithin(a Alias, urlPath string) (*route, string) {
 	return &ro.alias, strings.TrimPrefix(a.treePath+rest, "/")
 }
 
-// classFor says how urgent a request is. Clients and mirrors both ask for
+// classFor says how urgent a request claims to be. Clients and mirrors both ask for
 // objects. A mirror says that it is one, or is ready to wait for them.
 func (rt *route) classFor(r *http.Request) uplink.Class {
 	if rt.path != wire.PathObjects && rt.path != wire.PathParts {

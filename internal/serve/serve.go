@@ -149,6 +149,8 @@ type Server struct {
 	accessLog *os.File     // or nil
 	drain     atomic.Int64 // a time.Duration
 	// stopping ends long polls when Run is told to stop.
+	passes *passChecker // nil on a redirector, whose routes say what is urgent
+
 	stopping context.Context
 	stop     context.CancelFunc
 }
@@ -163,7 +165,7 @@ func New(c Config) *Server {
 	if c.Fleet != nil {
 		link.Received = func() uint64 { return c.Node.Status().FetchedBytes }
 	}
-	s := &Server{Config: c, limits: newLimits(size), urls: newURLLayout(c)}
+	s := &Server{Config: c, limits: newLimits(size), urls: newURLLayout(c), passes: &passChecker{board: c.Board}}
 	s.port = conns.NewPort(conns.Options{Connections: size.connections, HeadMemory: size.scale * 4 << 20, Link: link, Logger: c.Logger})
 	s.Tune(c.Tuning)
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -235,7 +237,7 @@ func (s *Server) ServeHTTP(out http.ResponseWriter, r *http.Request) {
 		w.conditions = r.Header
 	}
 	s.gate.mentionTakedowns(w.Header())
-	class := rt.classFor(r)
+	class := s.passes.classOf(r, rt.classFor(r))
 	if w.conn != nil && mayHalfClose(r, class) {
 		r = w.conn.UntilGone(r)
 	}

@@ -71,6 +71,17 @@ func (h KeyHash) groupRecord() string {
 	return grantGroups.numbered(uint64(binary.BigEndian.Uint16(h[:]) >> (16 - grantGroupBits)))
 }
 
+// Grant returns a key's.
+func (c *Checkpoint) Grant(key KeyHash) (_ Grant, found bool) {
+	for _, g := range readGrantGroup(&reader{data: []byte(c.table().get(key.groupRecord()))}) {
+		if g.Key == key {
+			return g, true
+		}
+	}
+	own := c.table().get(key.ownRecord())
+	return readGrant(string(key[:]), &reader{data: []byte(own)}), own != "" && own != forgottenGrant
+}
+
 // forgottenGrant is what remains in the record of a key that had one of its own.
 var forgottenGrant = string(Grant{State: Expired}.encode())
 

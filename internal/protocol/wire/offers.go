@@ -91,7 +91,7 @@ func ParseSpan(q url.Values) (object.Span, error) {
 	return span, span.Validate()
 }
 
-// QueryRelay marks a request for objects as a mirror's, which goes ahead of readers'.
+// QueryRelay marks a request for objects as a mirror's. With a [HeaderPass] it goes ahead of readers'.
 const QueryRelay = "relay"
 
 // NewMirrorClient is [NewClient] for a mirror's own fetching.

@@ -40,6 +40,8 @@ const (
 	Protocol = "1"
 	// HeaderVersion names the version that a reply was read from.
 	HeaderVersion = "Slipway-Version"
+	// HeaderPass has a mirror's pass, without which its requests don't go ahead of readers'.
+	HeaderPass = "Slipway-Pass"
 	// HeaderReason explains a 503, which must have no body: apt retries one that
 	// has for seven seconds before it tries the next mirror.
 	HeaderReason = "Slipway-Reason"

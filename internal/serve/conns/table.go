@@ -169,7 +169,7 @@ func (t *table) begin(c *Conn, from netip.Addr, class uplink.Class, now time.Tim
 	}
 	g := groupOf(class)
 	if t.free(class) <= 0 {
-		if evicted = t.victim(from, g); evicted == nil {
+		if evicted = t.victim(from, class); evicted == nil {
 			return nil, nil
 		}
 		t.leave(evicted)
@@ -180,17 +180,17 @@ func (t *table) begin(c *Conn, from netip.Addr, class uplink.Class, now time.Tim
 
 // victim returns the request that gives way to a new one on a full server, or nil.
 //
-// Stages give way to everything. Readers give way to mirrors, but since anyone may ask as one, only
-// until those have half of the server. Within a group, the busiest host gives way if that makes shares more even.
-func (t *table) victim(from netip.Addr, g group) *Conn {
-	mine := 0
+// Stages give way to everything. Readers give way to the fleet's mirrors and to monitoring, until
+// those have half of the server. Within a group, the busiest host gives way if that makes shares more even.
+func (t *table) victim(from netip.Addr, class uplink.Class) *Conn {
+	g, mine := groupOf(class), 0
 	if known := t.hosts[from]; known != nil {
 		mine = known.counts[g]
 	}
 	switch {
 	case g != staging && t.count(staging) > 0:
 		return t.newestOfBusiest(staging)
-	case g == urgent && t.count(urgent) < t.size/2 && mine < 2*connsPerMirror:
+	case g == urgent && class != uplink.Unproven && t.count(urgent) < t.size/2 && mine < 2*connsPerMirror:
 		return t.newestOfBusiest(reading)
 	case g == reading && t.count(urgent) > t.size/2:
 		return t.newestOfBusiest(urgent)

@@ -191,3 +191,20 @@ func TestAConnectionThatIsBeingClosedIsNotToldThatTheServerIsBusy(t *testing.T) 
 		t.Error("the refusal was sent")
 	}
 }
+
+func TestWhoeverOnlyClaimsToBeAMirrorDisplacesNoReader(t *testing.T) {
+	l := newLobby(160)
+	admitted := 0
+	for host := range 130 {
+		l.ask(host, 1, uplink.Reading)
+	}
+	for host := range 100 {
+		admitted += l.ask(1000+host, 1, uplink.Unproven)
+	}
+	if admitted != 20 || l.count(reading) != 130 {
+		t.Errorf("%d were admitted, and left readers %d places", admitted, l.count(reading))
+	}
+	if got := l.ask(2000, 10, uplink.Relaying); got != 10 {
+		t.Errorf("a mirror then got %d", got)
+	}
+}

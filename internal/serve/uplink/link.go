@@ -24,6 +24,9 @@ const (
 	Announcing
 	// Monitoring has places of its own, so that a full server doesn't look dead.
 	Monitoring
+	// Unproven is Relaying or Announcing for anyone who isn't known to be one of the fleet's mirrors.
+	// It has a queue of its own, but shares the readers' part of the link.
+	Unproven
 	// Staging is content that is no version yet. It gets what all others leave.
 	Staging
 	// Replicating is what origin nodes send each other. It is counted, never paced.
@@ -126,7 +129,7 @@ func (l *Link) admit(f *Flow, want int) (int, error) {
 		return 0, nil
 	}
 	switch {
-	case f.sending.class == Reading && f.sending.bytes+int64(want) <= shortResponse:
+	case (f.sending.class == Reading || f.sending.class == Unproven) && f.sending.bytes+int64(want) <= shortResponse:
 		return f.queueFor(want, l.shortQueue, pacers)
 	case f.sending.host == nil:
 		return f.queueFor(want, l.queues[f.sending.class], pacers)
@@ -180,7 +183,7 @@ func (l *Link) pacersFor(s sending, pacers []*pacer) []*pacer {
 		}
 	}
 	switch s.class {
-	case Reading:
+	case Reading, Unproven:
 		if l.readerPace.slows(s.host) {
 			add(&l.readerPace.pacer)
 		}

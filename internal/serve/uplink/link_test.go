@@ -341,3 +341,15 @@ func TestAnAbandonedResponseWaitsForNoTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestWhoeverOnlyClaimsToBeAMirrorGetsHalfOfTheReadersPart(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		claimed, read := l.flood(1, 50, Unproven), l.flood(2, 200, Reading)
+		if got := shares(claimed, read); got[0] < 0.45 || got[1] < 0.49 {
+			t.Errorf("the claim got %.3f of the limit, and readers %.3f", got[0], got[1])
+		}
+		if got := shares(l.flood(3, 1, Relaying), claimed, read); got[0] < 0.85 || got[2] < 0.05 {
+			t.Errorf("a mirror got %.3f of the limit, the claim %.3f, and readers %.3f", got[0], got[1], got[2])
+		}
+	})
+}
