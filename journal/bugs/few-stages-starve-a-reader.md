@@ -1,6 +1,6 @@
 # A stage that is sent on a few connections starves a reader
 
-State: open
+State: fixed
 
 **Found by** a model's [fault runs](../overload.md#faults-during-a-stage).
 
@@ -8,7 +8,7 @@ State: open
 
 **Cause.** With no `upload_limit`, stages are slowed for readers only once twelve of them have kept a queue for 1.5 s.
 
-**Fix.** None. Two were tried on that link:
+**What failed.** Two fixes were tried on that link:
 
 | Attempt | The reader's Mbit/s |
 |---|---|
@@ -18,6 +18,19 @@ State: open
 
 In a trace of the second, the governor never saw a queue stand, so the count of twelve is not the only cause. Pacing stages by the link's best rate whenever anyone reads needs no queue. It wasn't built, since it would slow stages on links with room to spare.
 
-**Test.** `TestKnownAFewStagesThatKeepAQueueMakeWayForAReader` shows the count of twelve only.
+**The second cause.** A reader that begins under a standing queue has that in its least round trip: 35 and 61 ms, on a path of 0.02. So it shows no wait, and its vote denied the queue.
 
-**Cost.** Set `upload_limit` on a relay.
+**Fix.** Beside any reader, one stage is a crowd. A reader has no vote on the stages' queue if it shows no wait, but 30 ms would fit in its least round trip.
+
+[The same link](../experiments/uplink-shares/stages.sh), with queues of 100 and 500 ms and stages to one host and to four, once each. The reader's Mbit/s in its eighth second:
+
+| | Before | After |
+|---|---|---|
+| BBR | 19 to 25 | 29 to 36 |
+| Reno | 4 to 9 | 29 to 34 |
+
+The 0.15 didn't recur on this link, which sends single packets. Under Reno with the deep queue a reader still gets under 1 Mbit/s for its first two seconds, since a queue must stand for 1.5 s.
+
+**Test.** `TestAFewStagesThatKeepAQueueMakeWayForAReader` in `internal/serve/uplink`.
+
+**Cost.** If all of a relay's readers are far away, and its stages go only to mirrors whose own links are full, it may slow those stages though it has room.

@@ -1,6 +1,6 @@
 # A flood of small requests starves a crowd's downloads
 
-State: partly fixed (small requests still go first)
+State: fixed
 
 **Found by** a model, on the real programs.
 
@@ -19,5 +19,15 @@ Reading the code showed a second fault. A wait of over 5 s at the gate used up t
 
 The tests are `TestDownloadsEarnTurnsWhileOtherWorkHasTheCPU` and `TestAWaitAtTheGateIsNotTakenForAStalledClient`.
 
-**What is left** Small requests still go first. With no pipelining, these downloads keep 150 to 190 MB/s where they kept 480 before the gate, and the small requests get four to eight times as many answers.
-`TestKnownSmallRequestsQueueForTheCPUAsDownloadsDo` shows the cause, and not those rates.
+**What that left** Small requests still went first. With no pipelining, these downloads kept 150 to 190 MB/s where they kept 480 before the gate, and the small requests got four to eight times as many answers.
+
+**The second fix** In a crowd, a connection queues at the gate for every eighth request of a run. A pause of a second ends the run, so a lone small request still goes first. Queueing them all would make each wait a whole round of the downloads.
+
+| [One run each](../experiments/uplink-shares/flood), on a busy machine | Downloads, MB/s | The flood, requests a second | A lone request, s |
+|---|---|---|---|
+| 50 at a time: before | 197 | 16,300 | 0.6 to 1.4 |
+| After | 556 | 7,700 | 0.01 to 0.04 |
+| One at a time: before | 350 | 8,800 | 0.04 to 0.10 |
+| After | 517 | 5,000 | 0.02 |
+
+The test is `TestOnlyARunOfSmallRequestsQueuesForTheCPU`. A proxy's connections are runs, so behind one every eighth small request waits while the CPU is full. A flood that connects anew for each request doesn't queue.

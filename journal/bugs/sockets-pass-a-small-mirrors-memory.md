@@ -1,6 +1,6 @@
 # Sockets take a small mirror past 200 MiB
 
-State: open
+State: fixed for a crowd of downloads; bytes in flight still come on top
 
 **Found by** a model's [measurements](../send-cost.md).
 
@@ -8,8 +8,22 @@ State: open
 
 **Cause.** The kernel lets each socket pass its limit on unsent bytes by one buffer of 64 KiB.
 
-**Fix.** None was tried. Counting that buffer for each connection would admit under 1,000 at the default `memory`, where 2,000 downloads are promised, with socket buffers on top.
+**Fix.** Once that would pass the sockets' part of `memory`, which is at about 1,000 downloads by default, a download waits until its socket has sent nearly everything, and then writes only its ration.
 
-**Test.** `TestKnownASmallMirrorsSocketsFitItsMemory` shows the sum, and is expected to fail. The kill itself would need a memory cgroup and 2,000 real downloads.
+[The script](../experiments/uplink-shares/sockets) has 2,000 downloads at 120 kB/s each, for 14 s, on loopback with packets of 1,500 bytes. The builds took two turns each on a busy machine.
 
-**Cost.** Give a container that much more than `memory`.
+| | Sockets once settled, MiB | With the process's own memory, at the worst | CPU a GB, s |
+|---|---|---|---|
+| Before | 93 to 102 | 221, 237 | 3.43, 3.38 |
+| A ration of its part | 29 to 34 | 174, 176 | 4.79, 5.07 |
+| **One and a half times that** | 33 to 39 | 163, 173 | 4.16, 4.31 |
+
+A socket is on average under two thirds full, so the larger ration keeps to the 40 MiB that they are allowed.
+
+**Not built.** Counting 64 KiB for each connection would admit under 1,000, where 2,000 are promised. Lowering the heap's limit as sockets fill would leave a crowd no room for garbage.
+
+**Cost.** A quarter more CPU for each byte in such a crowd. That is any server with over two fifths of its connections downloading, so the figures for 19,000 downloads in 2 GB will be worse too; they weren't measured again. More `memory` avoids it.
+
+**What remains.** The first few hundred of a sudden crowd fill their sockets before it is one: 77 MiB for some seconds, while the process was still small. Bytes in flight, the link's rate times the round trip, can't be limited without limiting the rate. No memory cgroup was tried.
+
+**Test.** `TestACrowdsSocketsFitTheirMemory` in `internal/serve/uplink` reads what a real socket holds. Without the fix that makes 124 MiB for 2,000.

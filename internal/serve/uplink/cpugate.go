@@ -21,6 +21,9 @@ const (
 	mostBatch = 8192
 	// turnBytes of small writes, such as TLS records, count as one. Each turn begins with cold CPU caches.
 	turnBytes = 64 << 10
+	// A connection's first runRequests don't queue, and then one in as many does, until it has paused for runPause.
+	runRequests = 8
+	runPause    = time.Second
 )
 
 // cpuGate holds the turns that are left of a batch. The last is true.
@@ -74,6 +77,29 @@ func (f *Flow) yieldCPU() {
 	f.sending.yielded = f.sending.bytes
 	readers := int(f.link.flows.busy[Reading].Load())
 	if f.sending.class == Reading && f.sending.bytes > shortResponse && readers >= backlogCrowd {
+		f.run.requests = 0
 		f.link.cpu.pass(readers, awaitPoller)
 	}
+}
+
+// A run is a connection's requests that have followed each other closely, since it last queued for the CPU.
+type run struct {
+	requests int
+	last     time.Time
+}
+
+// yieldToCrowd has a reader's long run of small requests queue as a download does.
+func (f *Flow) yieldToCrowd() {
+	readers := int(f.link.flows.busy[Reading].Load())
+	if f.sending.class != Reading || readers < backlogCrowd {
+		return
+	}
+	if time.Since(f.run.last) > runPause {
+		f.run.requests = 0
+	}
+	if f.run.requests++; f.run.requests > runRequests {
+		f.run.requests = 1
+		f.link.cpu.pass(readers, awaitPoller)
+	}
+	f.run.last = time.Now()
 }

@@ -124,3 +124,21 @@ func TestAWaitAtTheGateIsNotTakenForAStalledClient(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyARunOfSmallRequestsQueuesForTheCPU(t *testing.T) {
+	testnet.Bubble(t, func(t *testing.T) {
+		const requests = 10 * runRequests
+		for pause, want := range map[time.Duration]int{0: requests / runRequests, 2 * runPause: 0} {
+			near, _ := net.Pipe()
+			f := inCrowd(t, bottomless{near}, Reading)
+			for range requests {
+				f.End()
+				time.Sleep(pause)
+				f.Begin(hostNumber(1), Reading, false)
+			}
+			if turns := gateBatch - len(f.link.cpu); turns != want {
+				t.Errorf("requests that were %v apart took %d turns, want %d", pause, turns, want)
+			}
+		}
+	})
+}

@@ -35,6 +35,7 @@ type Flow struct {
 	acknowledged uint64        // bytes, when a write last timed out
 	unsent       unsentLimit
 	topUp        topUp
+	run          run
 
 	written atomic.Uint64
 	// noted says that the flow is among Link.recent.
@@ -61,11 +62,12 @@ func (l *Link) Open(socket net.Conn) *Flow {
 	return f
 }
 
-// Begin says whom the next bytes are for. End must follow.
+// Begin says whom the next bytes are for, and may wait for a turn at the CPU. End must follow.
 func (f *Flow) Begin(host netip.Addr, class Class, proxied bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sending = sending{host: f.link.flows.beginResponse(host, class), class: class, proxied: proxied}
+	f.yieldToCrowd()
 }
 
 // End says that a response's last byte has been written.
@@ -88,7 +90,7 @@ func (f *Flow) HungUp() bool {
 }
 
 func (f *Flow) Write(p []byte) (int, error) {
-	return f.send(len(p), func(done, n int) (int, error) {
+	return f.send(len(p), nil, func(done, n int) (int, error) {
 		if f.sending.bytes-f.sending.yielded >= turnBytes {
 			f.yieldCPU()
 			f.prepare(n) // again, since that wait is not the client's silence
@@ -107,8 +109,8 @@ func (f *Flow) TryWrite(p []byte) (n int, err error) {
 	return n, nil
 }
 
-// send has write pass on up to n more bytes at a time, until all have gone.
-func (f *Flow) send(length int, write func(done, n int) (int, error)) (done int, err error) {
+// send has write pass on up to n more bytes at a time, until all have gone. Any source is released before a wait for the socket.
+func (f *Flow) send(length int, source Source, write func(done, n int) (int, error)) (done int, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for done < length {
@@ -122,7 +124,13 @@ func (f *Flow) send(length int, write func(done, n int) (int, error)) (done int,
 			want = min(want, f.sending.credit)
 		}
 		f.prepare(want)
-		n, err := write(done, want)
+		if source != nil && f.unsent.ration > 0 && f.isRationSpent(want) {
+			source.Release(done)
+		}
+		n, err := f.awaitRation(want)
+		if err == nil {
+			n, err = write(done, n)
+		}
 		done += n
 		f.count(n)
 		if err != nil && !f.staysPatient(n, err) {
@@ -146,6 +154,7 @@ func (f *Flow) count(n int) {
 	f.sending.credit = max(f.sending.credit-n, 0)
 	f.sending.bytes += int64(n)
 	f.unsent.recent += int64(n)
+	f.unsent.spent = min(f.unsent.spent+n, sharedUnsent)
 	f.written.Add(uint64(n))
 	f.link.noteWrite(f, n)
 	if n > 0 {

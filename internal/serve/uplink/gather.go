@@ -8,7 +8,7 @@ func (f *Flow) WriteAll(pieces [][]byte) error {
 	for _, p := range pieces {
 		length += len(p)
 	}
-	_, err := f.send(length, func(done, n int) (int, error) {
+	_, err := f.send(length, nil, func(done, n int) (int, error) {
 		next := cut(pieces, done, min(n, max(f.unsent.wanted, minWrite)))
 		written, err := next.WriteTo(f.Conn)
 		return int(written), err

@@ -130,3 +130,30 @@ func TestAStaleSmoothedRoundTripIsNotAQueue(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestAFewStagesThatKeepAQueueMakeWayForAReader(t *testing.T) {
+	const queue = 80 * time.Millisecond
+	for name, c := range map[string]struct {
+		readers int
+		reader  tcpState
+		slowed  bool
+	}{
+		"a reader meets it":               {1, tcpState{inFlight: true, smoothedRTT: queue}, true},
+		"a reader has never been without": {1, tcpState{inFlight: true, smoothedRTT: queue, minRTT: queue}, true},
+		"it is at the other end":          {1, tcpState{inFlight: true, smoothedRTT: time.Millisecond}, false},
+		"nobody reads":                    {0, tcpState{inFlight: true, smoothedRTT: queue}, false},
+	} {
+		waits := newLinkSamples()
+		waits.add(hostNumber(1), Staging, tcpState{inFlight: true, smoothedRTT: queue})
+		waits.add(hostNumber(2), Reading, c.reader)
+		seen := observation{responses: crowdOfStages(minCrowd-1, c.readers), sampled: true, queued: waits.telling.queuedHosts(), delivered: 5e6, relayed: 2e5}
+		var stages governor
+		var limit units.Rate
+		for range 10 * standingTicks {
+			limit = stages.observe(seen)
+		}
+		if (limit > 0) != c.slowed {
+			t.Errorf("%s: the stages' limit is %v", name, limit)
+		}
+	}
+}

@@ -82,6 +82,7 @@ type Link struct {
 type sample struct {
 	flow    *Flow
 	host    netip.Addr
+	class   Class
 	proxied bool   // so its socket tells nothing of the link
 	from    uint64 // how many bytes it had taken before
 }
@@ -237,7 +238,7 @@ func (l *Link) noteWrite(f *Flow, n int) {
 	defer l.recentMu.Unlock()
 	if len(l.recent) < maxSamples {
 		f.noted.Store(true)
-		l.recent = append(l.recent, sample{f, f.sending.host.address, f.sending.proxied, f.written.Load() - uint64(n)})
+		l.recent = append(l.recent, sample{f, f.sending.host.address, f.sending.class, f.sending.proxied, f.written.Load() - uint64(n)})
 	}
 }
 

@@ -34,6 +34,20 @@ func (s tcpState) queueing() time.Duration {
 	return roundTrip - s.minRTT
 }
 
+// linkSamples are the waits of one tick. A reader that has met a stage's queue from its first packet takes that
+// for distance, and shows no wait. So telling leaves out those that may have.
+type linkSamples struct{ all, telling queueSamples }
+
+func newLinkSamples() linkSamples { return linkSamples{queueSamples{}, queueSamples{}} }
+
+func (s linkSamples) add(host netip.Addr, class Class, state tcpState) {
+	wait := state.queueing()
+	s.all[host] = append(s.all[host], wait)
+	if class != Reading || wait >= fullQueue || state.minRTT < fullQueue {
+		s.telling[host] = append(s.telling[host], wait)
+	}
+}
+
 // queueSamples holds the waits of some connections, by host.
 type queueSamples map[netip.Addr][]time.Duration
 

@@ -88,11 +88,11 @@ func (l *Link) review() {
 	if r.governor.dedicated && r.weighs(r.relayed, rates[Staging]) {
 		relays = int(l.flows.busy[Relaying].Load())
 	}
-	stages := int(l.flows.busy[Staging].Load())
+	stages := crowdOfStages(int(l.flows.busy[Staging].Load()), readers)
 	waits := l.sampleWaits(max(readers, relays, stages) >= minCrowd)
 	seen := observation{
-		sampled:    len(waits) > 0,
-		queued:     waits.queuedHosts(),
+		sampled:    len(waits.all) > 0,
+		queued:     waits.all.queuedHosts(),
 		delivered:  l.measureDelivery(now),
 		replicated: r.replicated,
 	}
@@ -101,7 +101,7 @@ func (l *Link) review() {
 	seen.responses = readers
 	seen.relayed = r.relayed
 	l.readerPace.set(r.governor.observe(seen), r.governor.hosts)
-	seen.responses = stages
+	seen.responses, seen.queued = stages, waits.telling.queuedHosts()
 	seen.relayed += r.read + r.unproven
 	l.stagePace.set(r.stageGovernor.observe(seen), r.stageGovernor.hosts)
 
@@ -119,6 +119,14 @@ func (l *Link) review() {
 	} else {
 		l.reviewing.Store(false)
 	}
+}
+
+// crowdOfStages is how many responses the stages' governor is told of. Beside any reader, one is a crowd.
+func crowdOfStages(stages, readers int) int {
+	if stages > 0 && readers > 0 {
+		return max(stages, minCrowd)
+	}
+	return stages
 }
 
 // weighs reports whether what some mirrors get is a good part of what is sent. Their responses alone don't
@@ -147,13 +155,13 @@ func yield(link, ahead units.Rate) units.Rate {
 
 // sampleWaits measures the connections that were written to in the last tick, if there
 // is a crowd.
-func (l *Link) sampleWaits(crowd bool) queueSamples {
+func (l *Link) sampleWaits(crowd bool) linkSamples {
 	l.recentMu.Lock()
 	recent := l.recent
 	l.recent = nil
 	l.recentMu.Unlock()
 
-	waits := queueSamples{}
+	waits := newLinkSamples()
 	for _, s := range recent {
 		s.flow.noted.Store(false)
 		if !s.proxied && !s.flow.local() && len(l.reviewer.peak.counted) < maxSamples {
@@ -164,7 +172,7 @@ func (l *Link) sampleWaits(crowd bool) queueSamples {
 		}
 		// A slow reader acknowledges late, which would look like a queue.
 		if state, ok := readTCPState(s.flow.Conn); ok && !state.windowClosed {
-			waits[s.host] = append(waits[s.host], state.queueing())
+			waits.add(s.host, s.class, state)
 		}
 	}
 	return waits

@@ -23,7 +23,7 @@ func backedUpFlow(t *testing.T) (f *Flow, client net.Conn) {
 
 func TestASlowReaderIsNoSignOfAQueue(t *testing.T) {
 	f, _ := backedUpFlow(t)
-	if waits := f.link.sampleWaits(true); len(waits) > 0 {
+	if waits := f.link.sampleWaits(true).all; len(waits) > 0 {
 		t.Errorf("its waits count: %v", waits)
 	}
 }

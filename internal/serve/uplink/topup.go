@@ -64,7 +64,10 @@ func (f *Flow) CanWriteFrom() bool {
 func (f *Flow) AwaitRoom(length int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.topUp.done(length) {
+	if f.unsent.ration > 0 {
+		f.prepare(length)
+		_, _ = f.awaitRation(length)
+	} else if f.topUp.done(length) {
 		f.prepare(length)
 		f.awaitTopUp()
 	}
@@ -73,8 +76,11 @@ func (f *Flow) AwaitRoom(length int) {
 
 // WriteFrom sends a source's bytes. It waits with at most one of them in hand.
 func (f *Flow) WriteFrom(source Source, length int) (int, error) {
-	return f.send(length, func(done, n int) (sent int, _ error) {
-		if f.topUp.done(n) {
+	return f.send(length, source, func(done, n int) (sent int, _ error) {
+		if f.unsent.ration > 0 { // which has been waited for
+			f.topUp = topUp{size: n}
+			f.yieldCPU()
+		} else if f.topUp.done(n) {
 			source.Release(done)
 			f.awaitTopUp()
 			f.yieldCPU()

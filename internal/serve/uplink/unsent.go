@@ -21,6 +21,9 @@ const (
 // unsentLimit bounds what a socket has taken and not yet sent.
 type unsentLimit struct {
 	wanted int
+	// ration, unless 0, is all that may be written each time that the socket has sent most of what it has.
+	ration int
+	spent  int   // of the ration
 	set    int   // on the socket
 	recent int64 // bytes written lately
 	halved time.Time
@@ -40,12 +43,43 @@ func (f *Flow) fitUnsent(write int, now time.Time) {
 	busy := f.link.flows.allBusy()
 	earned := int(min(u.recent/4, int64(f.link.Unsent/(busy+1)), sharedUnsent))
 	u.wanted = max(sharedUnsent>>bits.Len(uint(busy)), earned, minUnsent)
+	if u.ration = f.ration(); u.ration > 0 {
+		u.wanted = minUnsent
+	}
 	// Most connections never send that much, and are spared the system call.
 	reachable := f.written.Load()+uint64(write) > uint64(u.wanted)
 	if reachable && (u.wanted < u.set*2/3 || u.wanted > u.set*3/2) {
 		u.set = u.wanted
 		LimitUnsent(f.Conn, u.set)
 	}
+}
+
+// ration is 0 unless the flow is among so many readers that their overshoot would pass [Options.Unsent].
+// A socket holds under two thirds of its ration on average. See journal/bugs/sockets-pass-a-small-mirrors-memory.md.
+func (f *Flow) ration() int {
+	share := f.link.Unsent / int(f.link.flows.busy[Reading].Load()+1) * 3 / 2
+	if f.sending.class != Reading || f.link.Unsent == 0 || share >= overshoot || !f.CanWriteFrom() {
+		return 0
+	}
+	return max(share-minUnsent/2, minWrite)
+}
+
+// awaitRation returns how many of some bytes may be written, once that is any.
+func (f *Flow) awaitRation(want int) (int, error) {
+	if f.unsent.ration == 0 {
+		return want, nil
+	}
+	if f.isRationSpent(want) {
+		if err := socketOf(f.Conn).Write(isWritable); err != nil {
+			return 0, err
+		}
+		f.unsent.spent = 0
+	}
+	return min(want, f.unsent.ration-f.unsent.spent), nil
+}
+
+func (f *Flow) isRationSpent(want int) bool {
+	return f.unsent.ration-f.unsent.spent < min(want, f.unsent.ration/2)
 }
 
 // stretchesFor reports whether a socket that is down to half of its limit should go over it for a write. The client must
