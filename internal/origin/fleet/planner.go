@@ -131,6 +131,9 @@ func (p *planner) record(name string, report Report, now time.Time) *node {
 	n.url, n.version, n.plans = report.URL, report.Version, report.PlanSum != 0
 	n.roundTrip = cmp.Or(report.position(), n.roundTrip)
 	n.down = cmp.Or(report.Link.Down, n.down)
+	if missed := now.After(n.overdueAt.Add(checkInSoon - lateAfter)); missed && n.rating.excuse(now) {
+		p.stale = true
+	}
 	n.rating.claim(report.Link, p.regionOf(n).promising, uniform(0, n.seed), now)
 	n.overdueAt = now.Add(lateAfter)
 	return n

@@ -484,3 +484,33 @@ func TestMirrorsThatFeedNobodyHaveWeakRelaysAsPartners(t *testing.T) {
 		t.Errorf("%d mirrors have all their partners", partnered)
 	}
 }
+
+func TestARelayIsTrustedAgainAsSoonAsItHasThawed(t *testing.T) {
+	w := settledWorld(t, 100)
+	relay := w.holders()[0]
+	n := w.register.planner.nodes[relay.name]
+	before := n.rating.rate()
+	freeze := func() {
+		relay.dead = true
+		w.run(3 * topCheckInEvery)
+		if !n.rating.Failed {
+			t.Fatal("its followers found no fault")
+		}
+		relay.dead = false
+		w.run(time.Second)
+	}
+	freeze()
+	w.run(roundFor(0), func() {
+		if rate := n.rating.rate(); rate < before || n.rating.penalty > 0 {
+			t.Fatalf("it is rated %v after %v, with a penalty of %v", rate, before, n.rating.penalty)
+		}
+	})
+
+	n.rating.lag(finding{failed: true}, w.now) // as when it has checked in, and gives nothing
+	w.checkIn(relay)
+	w.now = w.now.Add(checkInEvery + lateAfter)
+	w.checkIn(relay)
+	if n.rating.penalty == 0 {
+		t.Error("a pause excused what it had done before")
+	}
+}

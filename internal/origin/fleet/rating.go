@@ -18,21 +18,31 @@ const (
 	firstPenalty   = 15 * time.Second
 	penaltyFactor  = 4
 	longestPenalty = 12 * time.Hour
+	// A relay that has missed a check-in is excused what it lagged meanwhile, once in excuseEvery.
+	excuseEvery = 10 * time.Minute
 )
 
 // A rating is the rate at which a relay is trusted to send. It is twice what the relay has
 // been seen to do, or the relay could never show that it can do more. See journal/relay-ratings.md.
 type rating struct {
-	savedRating
+	standing
 	uploadLimit units.Rate
-	measures    bool // it can tell how fast it sends, which one behind a proxy can't
-	lately      Link // the most that it has claimed since it last lagged
-	penalty     time.Duration
-	judgedAt    time.Time // when the penalty last grew or shrank
+	measures    bool      // it can tell how fast it sends, which one behind a proxy can't
+	lately      Link      // the most that it has claimed since it last lagged
 	failedAt    time.Time // when it first fell short, since it last kept pace
 	evidence    evidence
 	// promisedDown, unless zero, is the downlink that alone makes it promising.
 	promisedDown units.Rate
+
+	atCheckIn *standing // at its last with this leader, or nil
+	excusedAt time.Time
+}
+
+// standing is the part of a rating that a lag changes.
+type standing struct {
+	savedRating
+	penalty  time.Duration
+	judgedAt time.Time // when the penalty last grew or shrank
 }
 
 // savedRating is the part of a rating that outlasts a leader.
@@ -83,6 +93,19 @@ func (r *rating) claim(link Link, promising Link, random float64, now time.Time)
 	if now.Sub(r.judgedAt) >= wait {
 		r.Limit, r.Failed = 0, false
 	}
+	r.atCheckIn = new(r.standing)
+}
+
+// excuse is for a relay that is back from a pause, which tells nothing of its link. It reports whether that undoes a lag.
+func (r *rating) excuse(now time.Time) (undone bool) {
+	if r.atCheckIn == nil || now.Sub(r.excusedAt) < excuseEvery {
+		return false
+	}
+	r.excusedAt, r.failedAt, r.evidence = now, time.Time{}, nil
+	if undone = r.penalty > r.atCheckIn.penalty; undone {
+		r.standing = *r.atCheckIn
+	}
+	return undone
 }
 
 // judgePromise holds a claim against the region's bar. The first relays to be measured meet a low
@@ -102,6 +125,9 @@ func (r *rating) judgePromise(link, bar Link) {
 
 // hear takes one follower's sample, and reports whether the relay is now found to lag.
 func (r *rating) hear(follower *node, latest sample, followers int, holder bool, round time.Duration) (lags bool) {
+	if latest.passedOver && latest.at.Sub(r.excusedAt) < round { // the follower may still be speaking of the pause
+		return false
+	}
 	seen, ok := r.evidence.add(follower, latest, followers, round)
 	r.Tried = r.Tried || (ok && seen.fair())
 	switch {
