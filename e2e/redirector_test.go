@@ -1,12 +1,10 @@
 package e2e
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testport"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -127,12 +125,18 @@ func TestACacheThatHidesARangeFromTheRedirectorSplicesNothing(t *testing.T) {
 	}
 }
 
-func TestKnownACDNThatHidesARangeFromTheRedirectorSplicesWgetsDownload(t *testing.T) {
+func TestACDNThatHidesARangeFromTheRedirectorSplicesNothing(t *testing.T) {
 	need(t, "curl", "nginx", "wget")
 	s := changedLinkBehindCache(t)
-	var fault error
-	if _, err := s.try("cp begun daily.iso; wget -qc -t 1 --header 'Via: 1.1 cdn' $LINK/daily.iso || exit 0; cmp daily.iso tree/iso/daily.iso"); err != nil {
-		fault = errors.New("wget exits 0 with parts of two files")
-	}
-	testbug.Known(t, "cdn-that-hides-a-range-splices-a-download", fault)
+	const download = "wget -qc -t 1 --trust-server-names --header 'Via: 1.1 cdn' $LINK/daily.iso"
+	s.eventually("wget was sent to a mirror", func() bool { // which must answer in time
+		_, err := s.try("rm -f *.iso; %s -S 2>&1 | grep '~whole/'", download)
+		return err == nil
+	})
+	s.sh("cmp daily.iso tree/iso/daily.iso")
+	s.eventually("wget's resume was sent to a mirror", func() bool {
+		_, err := s.try("cp begun daily.iso; { %s -S || echo refused; } >log 2>&1; grep '~whole/' log", download)
+		return err == nil
+	})
+	s.sh("grep refused log; cmp daily.iso begun")
 }

@@ -30,10 +30,21 @@ type fileHandler struct {
 	redirects bool // [Settings.RedirectByHash]
 }
 
-// QueryWhole marks a pinned URL to which a redirector has sent what it took for a new download, though a cache may have hidden a range.
-const QueryWhole = "whole"
+// WholeMark follows the version in a URL to which a redirector has sent what it took for a new download, though a cache may have hidden a range.
+// It is in the path, since caches drop queries and wget may put one in the file's name.
+const WholeMark = "~whole"
 
-var errMayHaveChanged = refusal{http.StatusPreconditionFailed, "this path may have had other content, so a resumed download could mix two files: fetch it whole"}
+// RefuseResume is the answer to a blind resume of a path that may have had other content.
+func RefuseResume(r *http.Request) error {
+	status := http.StatusPreconditionFailed
+	if IsWget2(r) {
+		status = http.StatusNotFound // after any other 4xx it exits 0, and the partial file passes for whole
+	}
+	return refusal{status, "this path may have had other content, so a resumed download could mix two files: fetch it whole, or from /v/VERSION/"}
+}
+
+// IsWget2 reports whether that is a request's client.
+func IsWget2(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Wget/2.") }
 
 // read answers /v/N/PATH and /v/TAG/PATH.
 func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
@@ -41,8 +52,9 @@ func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 	if err := checkPathLength(path); err != nil {
 		return err
 	}
-	if r.URL.RawQuery == QueryWhole && ResumesBlindly(r) {
-		return errMayHaveChanged
+	number, whole := strings.CutSuffix(number, WholeMark)
+	if whole && ResumesBlindly(r) {
+		return RefuseResume(r)
 	}
 	root, release, err := f.versions.acquireInPath(r.Context(), number)
 	if err != nil {
@@ -50,7 +62,9 @@ func (f *fileHandler) read(w *reply, r *http.Request, rest string) error {
 	}
 	defer release()
 	pinned(w.Header(), root)
-	if f.redirectByHash(w, r, root, path) {
+	if whole { // or a cache would answer the next resume
+		w.Header().Set("Cache-Control", "no-store")
+	} else if f.redirectByHash(w, r, root, path) {
 		return nil
 	}
 	w.releaseVersion = release

@@ -78,21 +78,23 @@ func (d *deliverer) deliver(r *request, from source) error {
 		}
 	}
 	lasting := blind || (r.mayResumeElsewhere() || r.fromCDN()) && d.isLasting(r, from)
-	if from.entry.Size > 0 && r.mayBeWgetsResume() && !d.isLasting(r, from) {
-		// Given 200, a resume skips what it has. Given all of the file as 206, it fails, and a new download succeeds.
-		r.CallPartial()
+	// A client that is redirected takes a hidden range to the mirror, which can then refuse it.
+	whole := from.entry.Size > 0 && r.mayHideRange() && !d.isLasting(r, from)
+	var holder pool.Holder
+	found := r.isDownload() && (whole || lasting && !r.fromCDN() || !lasting && !r.mayResumeElsewhere())
+	if found {
+		holder, found = d.choose(r, from, whole)
 	}
-	if !r.isDownload() || r.mayResumeElsewhere() && !lasting || r.fromCDN() && lasting {
-		return d.send(r, from, lasting || from.pinned)
-	}
-	holder, found := d.choose(r, from)
 	if !found {
-		return d.send(r, from, from.pinned)
+		if whole && r.refusesWholeAsPart() {
+			r.CallPartial()
+		}
+		return d.send(r, from, lasting || from.pinned)
 	}
 	h["Digest"] = []string{string(base64.StdEncoding.AppendEncode(append(make([]byte, 0, 64), "SHA-256="...), from.entry.Sum[:]))}
 	link := holder.Link(r.path)
-	if r.mayBeCurlsResume() && !d.isLasting(r, from) {
-		link += "?" + serve.QueryWhole
+	if whole {
+		link = holder.WholeLink(r.path)
 	}
 	h["Location"] = []string{link}
 	r.Reply().WriteHeader(http.StatusFound)
@@ -144,11 +146,7 @@ func (d *deliverer) checkResume(r *request, from source) error {
 	if lasting, err := d.awaitLasting(r, from, from.root.Version); lasting || err != nil {
 		return err
 	}
-	status := http.StatusPreconditionFailed
-	if r.isWget2() {
-		status = http.StatusNotFound // after any other 4xx it exits 0, and the partial file passes for whole
-	}
-	return serve.Refusal(status, "this path may have had other content, so a resumed download could mix two files: fetch it whole, or from /v/VERSION/")
+	return serve.RefuseResume(r.Request)
 }
 
 // send gives a file or a listing from the cache.
@@ -163,7 +161,7 @@ func (d *deliverer) send(r *request, from source, cacheable bool) error {
 		h["X-Accel-Buffering"] = unbuffered
 	}
 	err := r.SendPath(from.root, r.path)
-	if !cacheable && r.isHead() && r.isWget2() {
+	if !cacheable && r.isHead() && serve.IsWget2(r.Request) {
 		// Given the length, "wget2 --chunk-size" keeps the chunks of any file that it has, and asks for a refused one for ever.
 		r.Reply().Header().Del("Content-Length")
 	}
@@ -201,8 +199,9 @@ func (d *deliverer) cameByHTTPS(r *request) bool {
 }
 
 // choose returns the mirror for a download, unless there is none, or the client's last one seems to have failed it.
-func (d *deliverer) choose(r *request, from source) (_ pool.Holder, found bool) {
+func (d *deliverer) choose(r *request, from source, whole bool) (_ pool.Holder, found bool) {
 	download := d.download(r, from)
+	download.Whole = whole
 	download.MayCache = r.asksForAll()
 	download.Unforgiving = r.isApt()
 	if r.isPacman() {

@@ -2,12 +2,13 @@ package redirector
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -98,8 +99,52 @@ func TestAClientIsSentOnlyToAnAddressLikeItsOwn(t *testing.T) {
 	})
 }
 
+// hideRanges puts each server behind a cache that drops them.
+func (s *site) hideRanges(servers ...*testrepo.Server) {
+	for _, server := range servers {
+		server.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			r.Header.Del("Range")
+			honest.ServeHTTP(w, r)
+		})
+	}
+}
+
+func TestAProxiedDownloadGoesOnlyToAMirrorThatRefusesItsResume(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.hideRanges(s.a)
+		s.start()
+		settle()
+		for agent, refusal := range map[string]int{wget: http.StatusPreconditionFailed, "curl/8.0": http.StatusPreconditionFailed, "Wget/2.2.0": http.StatusNotFound} {
+			for range 10 {
+				link := s.wantStatus(http.StatusFound, "/iso/x.iso", "User-Agent", agent, "Accept", "*/*", "Via", "1.1 cdn").Get("Location")
+				if !strings.HasPrefix(link, s.b.URL+"/") || !strings.HasSuffix(link, "/iso/x.iso") {
+					t.Fatalf("%s is sent to %s", agent, link)
+				}
+				mirror := &door{url: link, site: &site{t: s.t, client: s.HTTPClient}}
+				mirror.wantStatus(refusal, "", "User-Agent", agent, "Range", "bytes=1-")
+				if got := mirror.wantStatus(http.StatusOK, "", "User-Agent", agent); got.body != "one" || got.Get("Cache-Control") != "no-store" {
+					t.Errorf("a new download gives %q, to be kept by %q", got.body, got.Get("Cache-Control"))
+				}
+			}
+		}
+	})
+}
+
+func TestKnownWgetBehindACDNIsSafeWithNoSuchMirror(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.hideRanges(s.a, s.b)
+		s.start()
+		if s.get("/iso/x.iso", "User-Agent", wget, "Accept", "*/*", "Via", "1.1 cdn").status == http.StatusOK {
+			fault = errors.New("a resume would skip into the file")
+		}
+	})
+	testbug.Known(t, "cdn-that-hides-a-range-splices-a-download", fault)
+}
+
 func TestOnlyWgetBehindANamelessProxyGetsAWholeFileAsPartial(t *testing.T) {
 	simulate(t, func(s *site) {
+		s.hideRanges(s.a, s.b)
 		s.start()
 		s.wantStatus(http.StatusOK, "/iso/x.iso", "User-Agent", wget)
 		for header, status := range map[[2]string]int{
@@ -118,6 +163,7 @@ func TestAFileThatIsCalledPartialIsNotCompressed(t *testing.T) {
 	simulate(t, func(s *site) {
 		text := strings.Repeat("echo a line of a long script\n", 4000)
 		s.Publish(testrepo.Files{"install.sh": text}, s.a, s.b)
+		s.hideRanges(s.a, s.b)
 		s.start()
 		got := s.wantStatus(http.StatusPartialContent, "/install.sh", "User-Agent", wget, "Accept", "*/*", "X-Forwarded-For", "192.0.2.7", "Accept-Encoding", "gzip")
 		if got.body != text {
@@ -130,7 +176,7 @@ func TestRcloneIsNotToldALengthThatItWouldSplit(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.Publish(testrepo.Files{"large.img": strings.Repeat("\x00", 250<<20)}, s.a)
 		s.start()
-		for path, want := range map[string]int64{"/large.img": -1, fmt.Sprintf("/v/%d/large.img", s.Head.Version): 250 << 20, "/iso/x.iso": 3} {
+		for path, want := range map[string]int64{"/large.img": -1, "/iso/x.iso": 3} {
 			request := must(http.NewRequest(http.MethodHead, s.url+path, nil))
 			request.Header.Set("User-Agent", "rclone/v1.60.1")
 			got, err := s.client.Do(request)

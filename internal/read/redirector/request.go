@@ -111,17 +111,18 @@ func (r *request) mayResumeElsewhere() bool {
 	return r.client == downloader || r.client == unknownClient && r.kind != filename.Package
 }
 
-// mayBeWgetsResume reports whether wget seems to ask for a whole file through a cache such as nginx's, which drops a resume's range.
-// CDNs, which name themselves, are left out, since one might refuse a partial answer that they haven't asked for.
-func (r *request) mayBeWgetsResume() bool {
-	isWget := strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Header["Accept"] != nil                         // scripts that borrow its name may want 200
-	isDirect := !r.isProxied() && slices.Contains([]string{"Keep-Alive", "Close"}, r.Header.Get("Connection")) // as wget spells them
-	return isWget && r.asksForAll() && !isDirect && r.Header["Via"] == nil && !r.fromCDN()
+// mayHideRange reports whether curl or wget seems to ask for a whole file through a proxy. A cache such as nginx's drops a resume's range.
+func (r *request) mayHideRange() bool {
+	isDirectWget := !r.isProxied() && slices.Contains([]string{"Keep-Alive", "Close", "keep-alive"}, r.Header.Get("Connection")) // as it and Wget2 spell them
+	isCurl := strings.HasPrefix(r.UserAgent(), "curl/")
+	isWget := strings.HasPrefix(r.UserAgent(), "Wget/") && r.Header["Accept"] != nil // scripts that borrow its name may want 200
+	return r.asksForAll() && (isWget && !isDirectWget || isCurl && (r.isProxied() || !r.ProtoAtLeast(1, 1)))
 }
 
-// mayBeCurlsResume reports whether curl seems to ask for a whole file through any proxy. It would take a hidden range to the mirror.
-func (r *request) mayBeCurlsResume() bool {
-	return strings.HasPrefix(r.UserAgent(), "curl/") && r.asksForAll() && (r.isProxied() || !r.ProtoAtLeast(1, 1))
+// refusesWholeAsPart reports whether all of a file, as 206, fails the client's resume and suits its new download. Given 200, wget skips what it has.
+// CDNs, which name themselves, are left out, since one might refuse a partial answer that they haven't asked for.
+func (r *request) refusesWholeAsPart() bool {
+	return strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Header["Via"] == nil && !r.fromCDN()
 }
 
 func (r *request) asksForAll() bool { return !r.isHead() && r.Header["Range"] == nil }
@@ -149,5 +150,3 @@ func (r *request) isPackage() bool {
 
 // isDownload reports whether the file is one that a mirror may give.
 func (r *request) isDownload() bool { return r.kind == filename.Package || r.kind == filename.Other }
-
-func (r *request) isWget2() bool { return strings.HasPrefix(r.UserAgent(), "Wget/2.") }

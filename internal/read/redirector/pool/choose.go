@@ -48,6 +48,8 @@ type Download struct {
 	After time.Time
 	// Unforgiving says that the client never tries an address again that has refused it.
 	Unforgiving bool
+	// Whole asks for a server that refuses a resume of its [Holder.WholeLink].
+	Whole bool
 	// MayCache says that one cache will do. The download is then counted towards its file's popularity.
 	MayCache bool
 }
@@ -76,8 +78,14 @@ type Holder struct {
 }
 
 // Link returns the pinned URL of a path.
-func (h Holder) Link(path string) string {
-	return h.URL + "/v/" + strconv.FormatUint(h.Version, 10) + "/" + pages.EscapePath(path)
+func (h Holder) Link(path string) string { return h.link("", path) }
+
+func (h Holder) link(mark, path string) string {
+	return h.URL + "/v/" + strconv.FormatUint(h.Version, 10) + mark + "/" + pages.EscapePath(path)
+}
+
+func (h Holder) admits(ctx context.Context, d Download) bool {
+	return h.samples.admit(h, d) && (!d.Whole || h.refusesResumes(ctx, d))
 }
 
 // Choose returns up to n live holders of a download, nearest regions first, and by weight within each.
@@ -86,7 +94,7 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 	s := search{Pool: p, Download: d, requested: requested, serial: p.Reader.KnownTakedowns().Serial}
 	want, deadline := need{p.budget.grant(d.Recency, requested), requested, d.After}, requested.Add(chooseWithin)
 	if d.MayCache {
-		if cache, found := s.chooseCache(ctx); found && cache.probes.alive(ctx, cache.Version, want) && cache.samples.admit(cache, d) {
+		if cache, found := s.chooseCache(ctx); found && cache.probes.alive(ctx, cache.Version, want) && cache.admits(ctx, d) {
 			return []Holder{cache}
 		}
 	}
@@ -97,7 +105,7 @@ func (p *Pool) Choose(ctx context.Context, d Download, n int) (holders []Holder)
 			continue
 		}
 		tried = append(tried, m)
-		if h, found := s.confirm(ctx, Holder{m, version}, want); found && m.samples.admit(h, d) {
+		if h, found := s.confirm(ctx, Holder{m, version}, want); found && h.admits(ctx, d) {
 			holders = append(holders, h)
 		}
 		if len(holders) == n || time.Now().After(deadline) || ctx.Err() != nil {

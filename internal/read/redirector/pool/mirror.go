@@ -42,6 +42,7 @@ type Mirror struct {
 	lacks    atomic.Int32 // a family
 	probes   prober
 	samples  sampler
+	resumes  atomic.Pointer[resumeTrial]
 }
 
 // state is what a server last said.
