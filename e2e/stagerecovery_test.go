@@ -83,17 +83,22 @@ func TestATakedownThatIsRunAgainAfterARecoverySparesAMendedFile(t *testing.T) {
 }
 
 func TestAJobThatIsRunAgainAfterARecoveryUndoesNoRevert(t *testing.T) {
-	const jobs = `named() { rm -rf out job.key; mkdir out; echo bad >out/named; echo log >out/log-$1; slipway grant publisher job-$1 --key ci.key --ttl 1h -o job.key
-			slipway publish out --base $2 --id build-7 --key job.key --state state-$1; }
+	const jobs = `named() { rm -rf out job.key; mkdir out; echo bad >out/named-$3; echo log >out/log-$1; slipway grant publisher job-$1 --key ci.key --ttl 1h -o job.key
+			slipway publish out --base $2 --id $3 --key job.key --state state-$1; }
 		plain() { rm -rf out; mkdir out; echo bad >out/$1; slipway publish out --base $2 --key ci.key --state state-$1-$2; }
 		`
 	d := newDisaster(t)
-	d.sh(jobs + "slipway grant publisher ci -o ci.key; named 1 1; slipway revert 2; plain early 3; slipway revert 4; plain late 5; slipway backup saved")
+	d.sh(jobs + "slipway grant publisher ci -o ci.key; named 1 1 saved; plain saved 2; named 2 3 mirrored; plain mirrored 4; plain late 5")
+	d.sh("slipway revert 2; slipway revert 3; slipway backup saved; slipway revert 4; slipway revert 5")
+	d.awaitLatest(d.mirror, 10)
 	d.loseDisk()
-	d.recover(true, "holds the content of version 6", "--backup saved")
+	d.recover(true, "holds the content of version 10", "--backup saved --mirror http://"+d.mirror)
 	d.origin.Nodes[0].Start()
 	d.sh("slipway grant resume ci; slipway revert 6")
-	d.wantExit(2, "which was reverted", jobs+"named 2 1000000002")
-	d.wantExit(1, "which was reverted", jobs+"plain early 1000000002")
-	d.wantExit(1, "which was reverted", jobs+"plain late 1000000002")
+	for _, job := range []string{"3 1000000002 saved", "4 1000000002 mirrored"} {
+		d.wantExit(2, "which was reverted", jobs+"named "+job)
+	}
+	for _, job := range []string{"saved", "mirrored", "late"} {
+		d.wantExit(1, "which was reverted", jobs+"plain "+job+" 1000000002")
+	}
 }

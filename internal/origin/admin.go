@@ -165,7 +165,9 @@ func (s *adminService) readCluster(ctx context.Context, from control.Caller, _ c
 	if _, err := s.gateway.admitConfirmed(ctx, from, control.MayAdminister); err != nil {
 		return control.Cluster{}, err
 	}
-	return control.Cluster{Name: s.config.Cluster, Members: s.members(), Removed: s.raft.Status().Former, Retention: time.Duration(s.config.Retention)}, nil
+	cluster := control.Cluster{Name: s.config.Cluster, Members: s.members(), Removed: s.raft.Status().Former, Retention: time.Duration(s.config.Retention)}
+	cluster.KeyHolders = view(s.replica, func(current *state.State) []string { return current.KeyHoldersAmong(cluster.Removed) })
+	return cluster, nil
 }
 
 func (s *adminService) addMember(ctx context.Context, from control.Caller, m control.Member) (control.None, error) {

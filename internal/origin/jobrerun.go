@@ -83,8 +83,8 @@ func (p *publication) refuseRevertedJob(ctx context.Context, before, after objec
 	if err := p.awaitJobsRevert(ctx, before, after); err != nil {
 		return err
 	}
-	for _, version := range view(p.replica, func(s *state.State) []uint64 { return s.RevertedJobs(p.by, p.Name) }) {
-		path, err := p.changedAgain(ctx, version, before, after)
+	for _, undone := range view(p.replica, func(s *state.State) []state.Reverted { return s.RevertedJobs(p.by, p.Name) }) {
+		path, err := p.changedAgain(ctx, undone, before, after)
 		if errors.Is(err, fail.ErrCorrupt) {
 			return awaitRepair(err)
 		}
@@ -93,7 +93,7 @@ func (p *publication) refuseRevertedJob(ctx context.Context, before, after objec
 		}
 		if path != "" {
 			return commit.Refusal{Err: fail.As(fail.ErrUsage, "nothing was published: another job has used the id %q for version %d, which was reverted, and this would change %q again; "+
-				"if you mean that, give a new --id or --allow-undo", p.Name, version, path)}
+				"if you mean that, give a new --id or --allow-undo", p.Name, undone.Version, path)}
 		}
 	}
 	return nil
@@ -119,13 +119,13 @@ func (p *publication) awaitJobsRevert(ctx context.Context, before, after object.
 
 // changedAgain returns one of a version's paths that a step adds, replaces or deletes, or "".
 // An index counts only if it becomes what it was in that version.
-func (p *publication) changedAgain(ctx context.Context, version uint64, before, after object.ID) (string, error) {
+func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, before, after object.ID) (string, error) {
 	defer p.activity.begin()()
-	made, err := p.findRecorded(ctx, version)
+	made, err := p.findRecorded(ctx, undone.Version)
 	if made == nil {
 		return "", err
 	}
-	reverted, _ := p.acquire(ctx, version) // or it has expired
+	reverted, _ := p.acquire(ctx, undone.Version) // or it has expired
 	then := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: reverted.Tree}
 	next, stop := iter.Pull2(made.AllPaths)
 	defer stop()
@@ -138,6 +138,9 @@ func (p *publication) changedAgain(ctx context.Context, version uint64, before, 
 			return "", err
 		}
 		if string(path) != c.Path || c.New.Kind == manifest.Dir || filename.KindOf(c.Path) == filename.HashedIndex { // which any job may make or prune
+			continue
+		}
+		if len(undone.Folders) == 0 && !undone.Covers(c) {
 			continue
 		}
 		was, err := then.Find(ctx, c.Path)

@@ -195,7 +195,7 @@ func (l *lateReader) noteMissed(found *checkpoint.Checkpoint) error {
 		if !wanted && !s.Heeds(found.Position()) {
 			return s.MissedIDs(contents.IDs)
 		}
-		return append(s.MissedIDs(contents.IDs), s.LateEnds(contents)...)
+		return append(s.MissedIDs(contents.IDs), s.LateEnds(state.LateEnds{Endings: contents.Endings, Reverted: contents.Reverted})...)
 	})
 	for _, command := range commands {
 		err = cmp.Or(err, l.gateway.propose(command).Err)

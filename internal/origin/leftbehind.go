@@ -25,6 +25,9 @@ const leftBehindCall control.Call[leftBehindQuery, []missed.Version] = "/v1/left
 // leftStagesCall gives such a node's stages from the one named on, with up to revisionsListed of their revisions.
 const leftStagesCall control.Call[leftStagesQuery, []state.Stage] = "/v1/left-behind/stages"
 
+// leftTailCall takes a permit, and gives what such a node's log adds to its checkpoint.
+const leftTailCall control.Call[[]byte, state.Tail] = "/v1/left-behind/tail"
+
 type leftStagesQuery struct {
 	Permit []byte `json:"permit"`
 	// Stage and After name the last revision that the caller has.
@@ -54,12 +57,13 @@ func (n *node) serveLeftStages(_ context.Context, from control.Caller, query lef
 	if !n.fence.Permits(query.Permit, from.Key) {
 		return nil, errNotTheRecovered
 	}
-	stages, err := n.stagesInLog()
+	end, err := n.logEnd()
 	if err != nil {
 		return nil, err
 	}
 	room := revisionsListed
-	for _, stage := range stages.Open {
+	for _, stage := range end.Stages.Open {
+		stage.WasPublic = !isEmbargo(end.Stages, stage.Name)
 		stage.Revisions = slices.DeleteFunc(slices.Clone(stage.Revisions), func(r state.Revision) bool {
 			return stage.Name < query.Stage || (stage.Name == query.Stage && r.Number <= query.After)
 		})
@@ -68,6 +72,14 @@ func (n *node) serveLeftStages(_ context.Context, from control.Caller, query lef
 		}
 	}
 	return page, nil
+}
+
+func (n *node) serveLeftTail(_ context.Context, from control.Caller, permit []byte) (state.Tail, error) {
+	if !n.fence.Permits(permit, from.Key) {
+		return state.Tail{}, errNotTheRecovered
+	}
+	end, err := n.logEnd()
+	return end.Tail, err
 }
 
 func (n *node) serveLeftBehind(_ context.Context, from control.Caller, query leftBehindQuery) ([]missed.Version, error) {
@@ -130,11 +142,11 @@ func (n *node) rescue(ctx context.Context, dataDir string) error {
 	if latest == nil && (!found || slices.Contains(dropped.Tars(dataDir), lost.File(dataDir))) {
 		return nil
 	}
-	stages, err := n.stagesInLog()
+	end, err := n.logEnd()
 	if err != nil {
 		return err
 	}
-	staged := len(stages.Open) > 0
+	staged := len(end.Stages.Open) > 0
 	if !found {
 		n.fence.Release(fence.Release{Staged: staged})
 		return nil
@@ -197,20 +209,20 @@ func (n *node) versionsInLog() (versions []missed.Version, _ error) {
 	return versions, nil
 }
 
-// stagesInLog returns the stages with the revisions that aren't known to be committed, for the same reason.
-func (n *node) stagesInLog() (state.Stages, error) {
+// logEnd returns what all of the node's log comes to, for the same reason.
+func (n *node) logEnd() (state.LogEnd, error) {
 	entries, err := n.raft.Unapplied() // one that is applied meanwhile changes nothing a second time
+	if err != nil {
+		return state.LogEnd{}, err
+	}
 	var commands []state.Command
 	for _, data := range entries {
 		command, _ := state.DecodeCommand(data) // one that can't be read changes nothing
 		commands = append(commands, command)
 	}
-	if err != nil || !slices.ContainsFunc(commands, func(c state.Command) bool { return c.Staging != nil }) {
-		return n.replica.stages(), err
-	}
 	n.replica.mu.RLock()
 	defer n.replica.mu.RUnlock()
-	return n.replica.state.StagesAfter(commands)
+	return n.replica.state.EndOf(commands)
 }
 
 func verdictsIn(entries [][]byte) (verdicts []state.Verdict) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/origin"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
@@ -145,17 +146,8 @@ func TestALandingWaitsForTheOldNodesThatAreInReach(t *testing.T) {
 
 func TestARevisionReturnsThoughItsLeaderDiedBeforeItSaidThatItWasCommitted(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		stopAll(c, c.Publish(files{"f": "one"}))
 		recovered := c.Nodes[0]
-		testrepo.Must(recoveryOf(c, recovered).Run(t.Context()))
-		c.Nodes = c.Nodes[1:]
-		meet(c.Nodes...)
-		leader, survivor := c.Leader(), follower(c)
-		leader.Distance(time.Second / 20)
-		stageAsAdmin(t, c.Client(c.AdminKey), "build", files{"fix": "acknowledged"})
-		survivor.Stop()
-		leader.Wipe()
-		meet(recovered, survivor)
+		loseLeaderJustAfter(t, c, func() { stageAsAdmin(t, c.Client(c.AdminKey), "build", files{"fix": "acknowledged"}) })
 		wantReturned(t, c, recovered, "build", files{"fix": "acknowledged"})
 	})
 }
@@ -174,5 +166,75 @@ func TestKnownAStageLandsOnlyWithWhatOldNodesAddedToIt(t *testing.T) {
 		meet(c.Nodes[1])
 		wantReturned(t, c, recovered, "build", files{"first": "kept", "second": "acknowledged"})
 		testbug.Known(t, "old-nodes-revisions-never-come-back", fault)
+	})
+}
+
+func TestAJobThatIsOnlyAtTheEndOfAnOldNodesLogDoesNotLandAgain(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		recovered, job := c.Nodes[0], change{Request: request{Name: "job7"}, Files: files{"bad": "bad"}}
+		loseLeaderJustAfter(t, c, func() { testrepo.Must(job.Send(t.Context(), c.Client(c.AdminKey))) })
+		wantReturned(t, c, recovered, "returned-2", files{"bad": "bad"})
+		_, err := job.Send(t.Context(), clientOf(c, recovered))
+		wantRefusal(t, err, "came back in stage returned-2")
+	})
+}
+
+// loseLeaderJustAfter recovers the first node. The others then acknowledge something, and it hears only their follower.
+func loseLeaderJustAfter(t *testing.T, c *cluster, acknowledge func()) {
+	stopAll(c, c.Publish(files{"f": "one"}))
+	recovered := c.Nodes[0]
+	testrepo.Must(recoveryOf(c, recovered).Run(t.Context()))
+	c.Nodes = c.Nodes[1:]
+	meet(c.Nodes...)
+	leader, survivor := c.Leader(), follower(c)
+	leader.Distance(time.Second / 20)
+	acknowledge()
+	survivor.Stop()
+	leader.Wipe()
+	meet(recovered, survivor)
+}
+
+func TestAnOldNodeThatCannotGiveItsStagesIsReleasedOnlyIfItHasNone(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		old, keys := c.Nodes[0].Reader(), testrepo.Must(c.Repo.Chain())
+		c.Publish(files{"f": "one"})
+		check(t, origin.CheckHasNoStages(t.Context(), old, keys))
+		stageAsAdmin(t, c.Client(c.AdminKey), "build", files{"fix": "acknowledged"})
+		time.Sleep(5 * time.Second)
+		wantRefusal(t, origin.CheckHasNoStages(t.Context(), old, keys), "start it with release")
+	})
+}
+
+func TestAStageReplacesNoFileWhoseRevertTheRecoveryMissed(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		testrepo.Must(control.OpenStage.Do(t.Context(), c.Client(c.AdminKey), control.StageMark{Name: "build"}))
+		c.Publish(files{"script": "good"})
+		stageAsAdmin(t, c.Client(c.AdminKey), "build", files{"script": "bad"})
+		client := missOldNodes(t, c, func(old *control.Client) {
+			c.Publish(files{"script": "bad"})
+			testrepo.Must(change{Request: request{Overwrite: true, Undoes: "of 3"}, Files: files{"script": "good"}}.Send(t.Context(), old))
+		})
+		_, err := resumeAndLand(t, client, wantStages(t, client, "build", "returned-4")[0])
+		wantRefusal(t, err, "version 4 has reverted")
+	})
+}
+
+func TestReturnedRevisionsAreAnEmbargoOnlyIfTheyWereOne(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		mark := func(client *control.Client, name string, closed bool) {
+			testrepo.Must(control.OpenStage.Do(t.Context(), client, control.StageMark{Name: name, Close: closed}))
+		}
+		mark(c.Client(c.AdminKey), "closed", false)
+		mark(c.Client(c.AdminKey), "incoming", false)
+		earlier := stageAsAdmin(t, c.Client(c.AdminKey), "incoming", files{"earlier": "landed"})
+		client := missOldNodes(t, c, func(old *control.Client) {
+			testrepo.Must(landStage(t, old, earlier))
+			stageAsAdmin(t, old, "incoming", files{"package": "public"})
+			mark(old, "closed", true)
+			stageAsAdmin(t, old, "closed", files{"fix": "under embargo"})
+		})
+		wantStages(t, client, "closed", "incoming", "incoming.recovered-1", "returned-2")
+		stageAsAdmin(t, client, "incoming", files{"package": "public"})
+		wantRefusal(t, overwrite(t, client, files{"leak": "under embargo"}), "embargo")
 	})
 }

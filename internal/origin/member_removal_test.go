@@ -33,12 +33,20 @@ func TestARemovalDoesNotCountAnIdleFollowerWithAFullDisk(t *testing.T) {
 }
 
 func TestARemovedNodesKeySignsNoLaterVersion(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { retireLeader(t, false) })
+	t.Run("at the second try", func(t *testing.T) { retireLeader(t, true) })
+}
+
+func retireLeader(t *testing.T, interrupted bool) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		removed, kept := c.Leader(), follower(c)
 		kept.AwaitVersion(c.Publish(files{"f": "one"}))
 		key := testrepo.Must(trust.NewSigner(testrepo.Must(origin.LoadConfig(removed.ConfigFile)).OnlineKey))
 		_, err := c.Admin.RetireMember(t.Context(), removed.Address, c.RootKey+".in-the-safe")
 		wantRefusal(t, err, "nothing has changed")
+		if interrupted {
+			check(t, c.Admin.RemoveMember(t.Context(), removed.Address))
+		}
 		testrepo.Must(c.Admin.RetireMember(t.Context(), removed.Address, c.RootKey))
 		time.Sleep(time.Second)
 		chain := testrepo.Must(c.Repo.Chain())
@@ -50,5 +58,7 @@ func TestARemovedNodesKeySignsNoLaterVersion(t *testing.T) {
 		if _, err := chain.OpenRoot(testrepo.Must(key.SignRoot(next)).Note); err == nil {
 			t.Error("readers would take its version")
 		}
+		_, err = c.Admin.RetireMember(t.Context(), removed.Address, c.RootKey)
+		wantRefusal(t, err, "is not a member")
 	})
 }

@@ -31,7 +31,7 @@ func (p *publication) checkNew(ctx context.Context, now int64) error {
 		return fmt.Errorf("nothing was published, because this key made this very revert as version %d, and to repeat it would undo what was published since; "+
 			"if you mean that, give a new --id or --allow-undo", reverted.Version)
 	}
-	if len(reverted.Folders) == 0 {
+	if !reverted.IsUndone() {
 		return nil
 	}
 	for c, err := range p.changes(ctx) {

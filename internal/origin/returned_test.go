@@ -219,17 +219,8 @@ func TestVersionsReturnToALaterLeaderUnderALaterKey(t *testing.T) {
 
 func TestAVersionReturnsThoughItsLeaderDiedBeforeItSaidThatItWasCommitted(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
-		stopAll(c, c.Publish(files{"f": "one"}))
 		recovered := c.Nodes[0]
-		testrepo.Must(recoveryOf(c, recovered).Run(t.Context()))
-		c.Nodes = c.Nodes[1:]
-		meet(c.Nodes...)
-		leader, survivor := c.Leader(), follower(c)
-		leader.Distance(time.Second / 20)
-		check(t, overwrite(t, c.Client(c.AdminKey), files{"fix": "acknowledged"}))
-		survivor.Stop()
-		leader.Wipe()
-		meet(recovered, survivor)
+		loseLeaderJustAfter(t, c, func() { check(t, overwrite(t, c.Client(c.AdminKey), files{"fix": "acknowledged"})) })
 		acts := fmt.Sprintf("%+v", testrepo.Must(control.SearchRecord.Do(t.Context(), clientOf(c, recovered), control.RecordQuery{})))
 		if !strings.Contains(acts, "may not have been acknowledged") {
 			t.Errorf("the survivor knew of the commit: %s", acts)
@@ -491,6 +482,10 @@ func TestAReturnStartsFromTheKeptVersionAndNotFromAnOlderTag(t *testing.T) {
 
 // backUpAndLose recovers a node from a backup that it has just made.
 func backUpAndLose(t *testing.T, c *cluster, n *testcluster.Node, meanwhile func()) {
+	backUpAndLoseAs(t, c, n, meanwhile, func(saved recovery.Source) recovery.Source { return saved })
+}
+
+func backUpAndLoseAs(t *testing.T, c *cluster, n *testcluster.Node, meanwhile func(), as func(recovery.Source) recovery.Source) {
 	dir := t.TempDir()
 	testrepo.Must(backup.Update(t.Context(), dir, backup.Options{Repo: c.Repo, Origin: clientOf(c, n), Timeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}))
 	meanwhile()
@@ -498,7 +493,7 @@ func backUpAndLose(t *testing.T, c *cluster, n *testcluster.Node, meanwhile func
 	source := testrepo.Must(backup.Open(dir, slog.New(slog.DiscardHandler)))
 	defer source.Close()
 	options := recoveryOf(c, n)
-	options.Sources, options.Without = []recovery.Source{source}, append(options.Without, n.Address)
+	options.Sources, options.Without = []recovery.Source{as(source)}, append(options.Without, n.Address)
 	testrepo.Must(options.Run(t.Context()))
 }
 

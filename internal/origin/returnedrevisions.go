@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborline/slipway/internal/base/release"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/origin/missed"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
@@ -38,14 +41,46 @@ func (p *publication) awaitOldNodes(found state.Stage) error {
 	})
 }
 
-// stages returns an old node's. One on release 0.8.0 gives none.
+// takeTail takes in the ids, endings and reverts that are only at the end of an old node's log.
+func (n *oldNode) takeTail(ctx context.Context) error {
+	_, permit := n.proof()
+	tail, err := leftTailCall.Do(ctx, n.control, permit)
+	if errors.Is(err, control.ErrNoSuchCall) {
+		return nil
+	}
+	r := n.returner
+	for _, command := range view(r.replica, func(s *state.State) []state.Command {
+		return append(s.MissedIDs(tail.IDs), s.LateEnds(tail.LateEnds)...)
+	}) {
+		err = cmp.Or(err, r.publishes.gateway.propose(command).Err)
+	}
+	return err
+}
+
+// checkHasNoStages is for a node on release 0.8.0, which can't give them.
+func checkHasNoStages(ctx context.Context, node *wire.Client, keys *trust.Chain) error {
+	theirs, err := node.Checkpoint(ctx, keys, nil)
+	if err != nil {
+		return err
+	}
+	contents, err := theirs.Contents()
+	if contents.Revisions > 0 {
+		return fmt.Errorf("it has %d staged revisions, which its release can't give back: start it with release %s", contents.Revisions, release.Version)
+	}
+	return err
+}
+
+// stages returns an old node's.
 func (n *oldNode) stages(ctx context.Context) (all []state.Stage, _ error) {
 	var query leftStagesQuery
 	_, query.Permit = n.proof()
 	for {
 		page, err := leftStagesCall.Do(ctx, n.control, query)
 		if errors.Is(err, control.ErrNoSuchCall) {
-			return nil, nil
+			r, url := n.returner.replica, "http://"+n.Address
+			client := r.peers.Public([]string{url})
+			defer client.CloseIdleConnections()
+			return nil, checkHasNoStages(ctx, wire.NewClient(url, client), r.keys())
 		}
 		if err != nil || len(page) == 0 {
 			return all, err

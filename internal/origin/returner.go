@@ -113,6 +113,12 @@ func (r *returner) keepAsking(leader *leaderState, old state.LeftNode) {
 // takeFrom gets what an old node can give, and tells it so.
 func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.Version) error {
 	node.checkpointRead = r.readCheckpoint(leader.ctx, "http://"+node.Address) || node.checkpointRead
+	wantsStages := !node.Heard && view(r.replica, (*state.State).AtVersion9) // or else the recovery has weighed them
+	if wantsStages && node.stagesTaken.IsZero() {                            // before its versions are back
+		if err := node.takeTail(leader.ctx); err != nil {
+			return err
+		}
+	}
 	pool := poolOf(node.reader())
 	if damaged, _ := r.replica.store.Damaged(); len(damaged) > 0 {
 		if err := transfer.RepairOnce(leader.ctx, r.replica.store, pool, damaged, r.replica.log); err != nil && replication.Refusals(err) == 0 {
@@ -127,7 +133,7 @@ func (r *returner) takeFrom(leader *leaderState, node *oldNode, newest []missed.
 		outcome := r.replica.knownHistory().OutcomeOf(newest[0])
 		release = fence.Release{Stage: outcome.Stage, LeftOut: outcome.LeftOut, Inexact: outcome.Inexact}
 	}
-	if !node.Heard && view(r.replica, (*state.State).AtVersion9) { // or else the recovery has weighed them
+	if wantsStages {
 		stage, err := r.takeStages(leader, node, pool)
 		if err != nil {
 			return err

@@ -75,6 +75,7 @@ func (n *node) routes() http.Handler {
 	control.Fence.Handle(mux, n.fence.Serve)
 	leftBehindCall.Handle(mux, n.serveLeftBehind)
 	leftStagesCall.Handle(mux, n.serveLeftStages)
+	leftTailCall.Handle(mux, n.serveLeftTail)
 
 	port := http.NewServeMux()
 	callers := control.Doubting(mux, n.fence.Doubt)

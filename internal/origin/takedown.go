@@ -138,10 +138,12 @@ func (g *gateway) giveOrder(ctx context.Context, by credential.Identity, takedow
 	}
 }
 
-// keepOrdersComplete calls replaceEmptyOrders and restoreRepublished now and then, until ctx ends.
+// keepOrdersComplete calls replaceEmptyOrders, restoreRepublished and findOrderedPaths now and then, until ctx ends.
 func (g *gateway) keepOrdersComplete(ctx context.Context) {
 	warn := warnOnce(g.replica.log, "can't bring the takedown orders up to date")
-	delay.Every(ctx, time.Minute, func() { warn(ctx, errors.Join(g.replaceEmptyOrders(ctx), g.restoreRepublished(ctx))) })
+	delay.Every(ctx, time.Minute, func() {
+		warn(ctx, errors.Join(g.replaceEmptyOrders(ctx), g.restoreRepublished(ctx), g.findOrderedPaths(ctx)))
+	})
 }
 
 // readTakedowns reports the orders, and who has complied with them.

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/operate/recovery"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -121,6 +123,31 @@ func TestATakedownThatIsRunAgainSparesAFileThatWasStagedAnew(t *testing.T) {
 		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: at.Revision}))
 		stageFiles(t, client, "s", files{"pkg": "mended"})
 		_, err := c.Admin.TakeDown(t.Context(), asked)
+		wantError(t, err, fail.ErrConflict)
+	})
+}
+
+// A pathless backup is like one of release 0.8.0, where only the audit log has a takedown's path.
+type pathless struct{ recovery.Source }
+
+func (b pathless) Holdings(ctx context.Context) (recovery.Holdings, error) {
+	held, err := b.Source.Holdings(ctx)
+	held.Unmirrored.OrderedPaths = nil
+	return held, err
+}
+
+func TestATakedownOfAnEarlierReleaseSparesAFileThatWasStagedAnew(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"first": "version"})
+		at := stageFiles(t, client, "s", files{"pkg": "bad"})
+		testrepo.Must(control.TakeDown.Do(t.Context(), client, control.Takedown{Path: "pkg", Reason: "backdoor", Stage: at})) // which leaves no notes
+		testrepo.Must(control.DropStage.Do(t.Context(), client, control.StageDrop{Name: "s", Through: at.Revision}))
+		stageFiles(t, client, "s", files{"pkg": "mended"})
+		backUpAndLoseAs(t, c, c.Nodes[0], func() {}, func(saved recovery.Source) recovery.Source { return pathless{saved} })
+		c.Nodes[0].Start()
+		at = wantStages(t, client, "s")[0].StageRevision
+		_, err := control.TakeDown.Do(t.Context(), client, control.Takedown{Path: "pkg", Reason: "backdoor", Stage: at, Newest: true})
 		wantError(t, err, fail.ErrConflict)
 	})
 }

@@ -126,6 +126,7 @@ func (s *adminService) refuseMended(ctx context.Context, request control.Takedow
 		return fail.As(fail.ErrConflict, "conflict: nothing was taken down, because takedown %d is in force against what %q had earlier, "+
 			"and it may have a mended file now; to take that down too, give %s", inForce[earlier], request.Path, request.Flag())
 	}
+	_ = s.gateway.findOrderedPaths(ctx) // a damaged audit log must hold up no takedown
 	given := view(s.replica, func(current *state.State) object.ID {
 		order, found := current.OrderFor(control.Path(resolved))
 		if !found { // the admin's notes have a path as it was named
@@ -136,7 +137,7 @@ func (s *adminService) refuseMended(ctx context.Context, request control.Takedow
 	if err := refuseAny(given); err != nil || request.Stage.Name != "" {
 		return err
 	}
-	// These are for a symlink that has been moved, and for the orders of earlier releases.
+	// These are for a symlink that has been moved, and for the orders whose paths are lost.
 	for _, root := range slices.Backward(view(s.replica, (*state.State).Roots)) {
 		if root.Stamp > lastStamp {
 			continue

@@ -16,4 +16,4 @@ A section of the checkpoint would also cover a recovery from mirrors alone. But 
 
 **Cost.** Up to 2 MB in a backup's list of contents, which each run rewrites.
 
-**What remains.** If the job or its revert came after the last backup, only a rerun with the same `--id` and the same paths is known again.
+**What remains.** A revert that came after the last backup [is known by its paths](recovery-forgets-a-jobs-revert-that-only-mirrors-had.md). If the job did too, only a rerun with the same `--id` and the same paths is known again.

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestATakedownThatIsRunAgainAfterARecoverySparesAMendedFile`. The case passes in both forms.
 
-**Cost.** None. With no log, backup or notes, the origin goes by its retained versions, as it does for the orders of earlier releases.
+**Cost.** None. With no log, backup or notes, the origin goes by its retained versions.

@@ -62,6 +62,8 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	switch {
 	case i < 0 && slices.Contains(before.Origins, address) && before.Authority != a.repo.Authority:
 		return nil // an earlier run removed it, and got no reply
+	case i < 0 && slices.Contains(cluster.KeyHolders, address):
+		return a.saveMembership(cluster) // an earlier run removed it, and didn't get as far as replacing the key
 	case i < 0:
 		return fail.As(fail.ErrNotFound, "%q is not a member; they are %q", address, Addresses(cluster.Members))
 	case len(cluster.Members) == 1:

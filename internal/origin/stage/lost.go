@@ -20,8 +20,8 @@ func (p *past) readLost(known Versions) {
 			continue
 		}
 		at := moment{version: r.Version, nextRevision: (trust.Epoch(r.Version) + 1) * trust.EpochSize}
-		if p.noteUnkept([]checkpoint.Reverted{r}, 0, at) && at.version > p.lost.version {
-			p.lost = at
+		if p.noteUnkept([]checkpoint.Reverted{r}, 0, at) && at.version > p.lostRevert.version {
+			p.lostRevert = at
 		}
 	}
 	endings := map[checkpoint.RevisionHash]commit.Ended{}

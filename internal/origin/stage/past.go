@@ -35,6 +35,8 @@ type past struct {
 	unkept map[uint64]moment
 	// lost is the last version whose act is damaged or was never found, and whose tree has gone.
 	lost moment
+	// lostRevert is the last that a recovery has lost, and that may have changed any path.
+	lostRevert moment
 	// ended has the revisions that have ended in what a recovery missed, by number.
 	ended map[uint64]commit.Ended
 }
@@ -83,7 +85,7 @@ func (p *past) unseenBy(h history) (unseen commit.Unseen) {
 		unseen.Revert, unseen.Unsure = revert.version, revert.unsure
 	}
 	unseen.Change = h.undated && isUnseen(p.changed[path])
-	unseen.Lost = (h.undated || h.Old.Kind == manifest.Absent) && isUnseen(p.lost)
+	unseen.Lost = isUnseen(p.lostRevert) || ((h.undated || h.Old.Kind == manifest.Absent) && isUnseen(p.lost))
 	unseen.Ended = p.ended[h.Last]
 	return unseen
 }

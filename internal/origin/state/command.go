@@ -70,6 +70,8 @@ type Command struct {
 	MissedIDs map[string]uint64 `json:"missed_ids,omitempty"`
 	// LateEnds is as from [State.LateEnds]. It needs [Version9].
 	LateEnds *LateEnds `json:"late_ends,omitempty"`
+	// OrderedPaths are those of earlier releases' orders. They need [Version9].
+	OrderedPaths []OrderedPath `json:"ordered_paths,omitempty"`
 	// Second needs [Version9].
 	Second *Second `json:"second,omitempty"`
 	// MidStep goes with publishes of which mirrors aren't told yet, and EndStep tells them.

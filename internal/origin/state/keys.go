@@ -84,9 +84,27 @@ func (s *State) adopt(chain *trust.Chain, secret string) error {
 	}
 	s.chain = chain
 	s.signer = signer
-	s.Secret = secret
+	s.Secret, s.KeyHolders = secret, nil
 	s.ListDate = time.Time{} // so a new key clears the effect of a clock that was fast
 	return s.signOrders(s.takedowns.Orders)
+}
+
+func (s *State) setCluster(next checkpoint.Cluster) {
+	if s.AtVersion9() {
+		s.KeyHolders = s.KeyHoldersAmong(next.Removed)
+	}
+	s.Cluster = next
+}
+
+// KeyHoldersAmong returns the addresses of the former members whose disks have the online key. The checkpoint may still list them.
+func (s *State) KeyHoldersAmong(former []uint64) []string {
+	holders := slices.Clone(s.KeyHolders)
+	for _, m := range s.Cluster.Members {
+		if slices.Contains(former, m.ID) {
+			holders = append(holders, m.Address)
+		}
+	}
+	return holders
 }
 
 func (s *State) found(secret string) error {

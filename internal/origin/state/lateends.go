@@ -19,7 +19,7 @@ type LateEnds struct {
 }
 
 // LateEnds returns the commands that take in those which this history lacks.
-func (s *State) LateEnds(found checkpoint.Contents) (commands []Command) {
+func (s *State) LateEnds(found LateEnds) (commands []Command) {
 	own, err := s.checkpoint.Contents()
 	if err != nil || !s.AtVersion9() {
 		return nil

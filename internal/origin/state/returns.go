@@ -80,22 +80,6 @@ func (s *State) noteReturn(g Staging) {
 	}
 }
 
-// StagesAfter returns the stages as some more commands would leave them.
-func (s *State) StagesAfter(commands []Command) (Stages, error) {
-	snapshot, err := s.Snapshot()
-	if err != nil {
-		return Stages{}, err
-	}
-	after, err := Restore(s.chain.Through(1), snapshot, s.roots...)
-	if err != nil {
-		return Stages{}, err
-	}
-	for _, c := range commands {
-		after.Apply(c)
-	}
-	return after.Staged, nil
-}
-
 // Lacking returns an old node's stages with only the revisions that are neither staged here nor known to have ended.
 // It leaves out a stage that has none, or that has come back before.
 func (s *State) Lacking(theirs []Stage) (lacked []Stage, _ error) {
@@ -165,8 +149,9 @@ func (s *State) takeBackStage(g Staging) error {
 		slices.SortFunc(stage.Revisions, func(a, b Revision) int { return cmp.Compare(a.Number, b.Number) })
 		stage.Opened, stage.ValidFrom = min(stage.Opened, home.Opened), g.Last+1
 	}
+	s.Staged.markOpen(g.Stage, stage.WasPublic && s.Staged.IsOpenName(stage.Name))
 	stage.Name, stage.Last, stage.StageTrees = g.Stage, g.Last+1, g.To
-	stage.Suspended, stage.Spreading = true, false
+	stage.Suspended, stage.Spreading, stage.WasPublic = true, false, false
 	s.setStage(stage)
 	s.restoreStagedNames()
 	s.rememberReturn(*g.Return)

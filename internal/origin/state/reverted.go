@@ -4,9 +4,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
 )
@@ -63,10 +65,18 @@ func (r *decision) isIdle() bool {
 type Reverted struct {
 	Version uint64
 	Folders []control.Path
+	// paths have been reverted since, before a recovery that may not know of which version.
+	paths map[uint64]bool
 }
 
-// Covers reports whether a change may touch one of the folders.
+// IsUndone reports whether any of the version may be.
+func (r Reverted) IsUndone() bool { return len(r.Folders)+len(r.paths) > 0 }
+
+// Covers reports whether a change may touch what has been undone.
 func (r Reverted) Covers(c manifest.Change) bool {
+	if len(r.paths) > 0 && (r.paths[checkpoint.AnyPath] || r.paths[checkpoint.ShortHash(c.Path)]) {
+		return true
+	}
 	return slices.ContainsFunc(r.Folders, func(folder control.Path) bool {
 		return manifest.Within(c.Path, string(folder)) || (c.New.Kind != manifest.Dir && manifest.Within(string(folder), c.Path))
 	})
@@ -76,7 +86,7 @@ func (r Reverted) Covers(c manifest.Change) bool {
 func (s *State) FindReverted(digest string) Reverted {
 	for _, r := range slices.Backward(s.Requests.Decisions) {
 		if r.Made && r.Digest == digest && !r.isIdle() {
-			return Reverted{r.madeVersion(), r.Reverted}
+			return s.revertOf(r, s.checkpoint.Reverted)
 		}
 	}
 	return Reverted{}
@@ -88,13 +98,31 @@ func (s *State) JobHasLanded(by credential.Identity, name string) bool {
 	return slices.ContainsFunc(s.Requests.Decisions, func(r *decision) bool { return r.Job == job && r.madeVersion() != 0 })
 }
 
-// RevertedJobs returns the reverted versions that a maker's jobs have made under a name.
-func (s *State) RevertedJobs(by credential.Identity, name string) (versions []uint64) {
-	job := s.SharedName(by, name, nil)
-	for _, r := range s.Requests.Decisions {
-		if len(r.Reverted) > 0 && r.Job == job && !slices.Contains(versions, r.madeVersion()) {
-			versions = append(versions, r.madeVersion())
+func (s *State) revertOf(r *decision, ring func() []checkpoint.Reverted) Reverted {
+	found := Reverted{Version: r.madeVersion(), Folders: r.Reverted}
+	epoch := trust.Epoch(s.Head().Version)
+	if found.Version == 0 || len(found.Folders) > 0 || trust.Epoch(found.Version) == epoch {
+		return found
+	}
+	found.paths = map[uint64]bool{}
+	for _, path := range ring() {
+		if path.Version > found.Version && trust.Epoch(path.Version) < epoch {
+			found.paths[path.Path] = true
 		}
 	}
-	return versions
+	return found
+}
+
+// RevertedJobs returns the reverted versions that a maker's jobs have made under a name.
+func (s *State) RevertedJobs(by credential.Identity, name string) (all []Reverted) {
+	job, ring := s.SharedName(by, name, nil), sync.OnceValue(s.checkpoint.Reverted)
+	for _, r := range s.Requests.Decisions {
+		if r.Job != job || slices.ContainsFunc(all, func(known Reverted) bool { return known.Version == r.madeVersion() }) {
+			continue
+		}
+		if found := s.revertOf(r, ring); found.IsUndone() {
+			all = append(all, found)
+		}
+	}
+	return all
 }

@@ -64,6 +64,8 @@ type Stage struct {
 	// Suspended says that a recovery has brought it back, and may have missed its drop or its
 	// last revisions. So it neither spreads nor lands until it is resumed.
 	Suspended bool `json:"suspended,omitempty"`
+	// WasPublic is only in an old node's list, and says that the stage was no embargo there.
+	WasPublic bool `json:"was_public,omitempty"`
 }
 
 // StageTrees hold a stage's revisions, and perhaps some that have ended. Package origin/stage has their layout.

@@ -56,6 +56,8 @@ type stored struct {
 	Returns    []Return   `json:"returns,omitempty"`
 	// HaltedAt is the checkpoint that stopped publishing, if one did.
 	HaltedAt checkpoint.Position `json:"halted_at,omitzero"`
+	// KeyHolders are the addresses of the members that have been removed under the current key, from [Version9] on.
+	KeyHolders []string `json:"key_holders,omitempty"`
 	// ListDate is the last that was given to a mirror list under the current key.
 	ListDate time.Time `json:"list_date,omitzero"`
 }
@@ -156,6 +158,8 @@ func (s *State) execute(c Command) Result {
 		s.noteMissedIDs(c.MissedIDs)
 	case c.LateEnds != nil:
 		s.takeLateEnds(*c.LateEnds)
+	case c.OrderedPaths != nil:
+		s.noteOrderedPaths(c.OrderedPaths)
 	case c.Settle != "":
 		return s.settle(c.By, c.Settle)
 	case c.Renew != "":
@@ -194,7 +198,7 @@ func (s *State) execute(c Command) Result {
 		s.ListDate = NextListDate(s.ListDate, c.DateList)
 		return Result{ListDate: s.ListDate}
 	case c.Cluster != nil:
-		s.Cluster = *c.Cluster
+		s.setCluster(*c.Cluster)
 	case c.Upgrade:
 		s.Upgraded = true
 	case c.Acts != nil:

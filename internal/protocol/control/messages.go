@@ -226,6 +226,8 @@ type Cluster struct {
 	Members   []Member      `json:"members"`
 	Removed   []uint64      `json:"removed,omitempty"` // the IDs of former members
 	Retention time.Duration `json:"retention"`
+	// KeyHolders are the addresses of the former members whose disks have the present online key.
+	KeyHolders []string `json:"key_holders,omitempty"`
 }
 
 // None is the request or reply of a call that has none.
