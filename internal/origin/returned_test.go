@@ -194,6 +194,21 @@ func TestWhatLostVersionsHadFixedAboutPathsReturns(t *testing.T) {
 	})
 }
 
+func TestTheWriteOnceNamesOfVersionsThatAreGivenUpStayTaken(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		kept := c.Publish(files{"kept.deb": "first"})
+		testrepo.Must(control.DeclareImmutable.Do(t.Context(), client, []string{"*.deb"}))
+		stopAll(c, c.Publish(files{"lost.deb": "first", "other": "first"}))
+		options := recoveryOf(c, c.Nodes[0])
+		options.UpTo = kept
+		testrepo.Must(options.Run(t.Context()))
+		meet(c.Nodes[0])
+		wantRefusal(t, overwrite(t, client, files{"lost.deb": "second"}), "immutable")
+		check(t, overwrite(t, client, files{"lost.deb": "first", "other": "second"}))
+	})
+}
+
 func TestVersionsReturnToALaterLeaderUnderALaterKey(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		recovered, old := c.Nodes[0], c.Nodes[1]

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestARemovedNodesKeySignsNoLaterVersion`, at the second try. The case passes.
 
-**Cost.** One more field of the state, from cluster version 7 on. A repeat with `--keep-online-key` now exits 0.
+**Cost.** One more field of the state, from cluster version 7 on.

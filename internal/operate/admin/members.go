@@ -62,8 +62,6 @@ func (a *Admin) RemoveMember(ctx context.Context, address string) error {
 	switch {
 	case i < 0 && slices.Contains(before.Origins, address) && before.Authority != a.repo.Authority:
 		return nil // an earlier run removed it, and got no reply
-	case i < 0 && slices.Contains(cluster.KeyHolders, address):
-		return a.saveMembership(cluster) // an earlier run removed it, and didn't get as far as replacing the key
 	case i < 0:
 		return fail.As(fail.ErrNotFound, "%q is not a member; they are %q", address, Addresses(cluster.Members))
 	case len(cluster.Members) == 1:
@@ -87,7 +85,13 @@ func (a *Admin) RetireMember(ctx context.Context, address, rootKeyFile string) (
 		return trust.KeyList{}, fmt.Errorf("nothing has changed, because that node's disk has the online key, and only the root key can replace it: %w; "+
 			"give --root-key FILE or, if the disk is destroyed or stays safe until you run slipway rotate, --keep-online-key", err)
 	}
-	if err := a.RemoveMember(ctx, address); err != nil {
+	err = a.RemoveMember(ctx, address)
+	if errors.Is(err, fail.ErrNotFound) { // an earlier run may have removed it, and not got as far as the key
+		if cluster, readErr := a.readCluster(ctx); readErr != nil || slices.Contains(cluster.KeyHolders, address) {
+			err = readErr
+		}
+	}
+	if err != nil {
 		return trust.KeyList{}, err
 	}
 	remaining, err := Open(a.repoFile, a.keyFile, a.timeout) // which no longer trusts that node

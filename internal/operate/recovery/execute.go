@@ -58,6 +58,9 @@ func (r *run) execute(ctx context.Context, e plan.Evidence) (_ Report, err error
 		}
 	}
 	spellOutPaths(ctx, &p, e.Log, trees)
+	if err := r.keepLostNames(ctx, &p, trees); err != nil {
+		return Report{}, err
+	}
 	if err := r.watch(ctx, surveyed); err != nil {
 		return Report{}, err
 	}

@@ -44,6 +44,22 @@ func (d *decision) mergeDeclarations() {
 	rules.Tombstones, rules.SuiteDates = byPathHash(tombstones), byPathHash(dates)
 }
 
+func (d *decision) listGivenUp() {
+	p := &d.plan
+	roots := d.own
+	if !d.Stolen {
+		roots = inOrder(slices.Concat(d.own, d.signed, rootsOf(d.sighted)))
+	}
+	for _, root := range roots {
+		if root.Version > p.Content.Version {
+			p.GivenUp = append(p.GivenUp, root)
+		}
+	}
+	for _, export := range p.Exports {
+		p.GivenUp = append(p.GivenUp, export.Head)
+	}
+}
+
 // mergeWarrants keeps the warrants of the orders that the plan has weighed, so that one which it drops stays dropped.
 // One whose order it has renumbered or renewed keeps that as it was signed.
 func (d *decision) mergeWarrants() {

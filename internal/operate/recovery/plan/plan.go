@@ -44,6 +44,8 @@ type Plan struct {
 	DisputedTags []string
 	// Exports are the histories whose changes are left out of the head.
 	Exports []Export
+	// GivenUp are the versions that readers may have seen and that the content lacks, whole or not. None is a thief's, as far as is known.
+	GivenUp []trust.SignedRoot
 	// OtherRecords have acts that the kept record lacks, since they are of another history.
 	OtherRecords []OtherRecord
 
@@ -125,6 +127,7 @@ func Decide(e Evidence, c Choices) (Plan, error) {
 	d.chooseTime()
 	d.describeFirstCheckpoint()
 	d.mergeDeclarations()
+	d.listGivenUp()
 	d.mergeWarrants()
 	return d.plan, nil
 }
