@@ -22,3 +22,12 @@ The same model read every test that lost or changed a line after `cb1405f5`, but
 | `TestAVisitMovesWhenNobodyCanTell` | Follows the design: the move comes at the next command's first entry point. Its other steps are the same. |
 | `slowConn`, `clientThrough` | A closing record of 24 bytes no longer waits, and idle connections are as in the product. No limit changed. |
 | `TestACacheThatHidesARangeFromTheRedirectorSplicesNothing` | Was expected to fail. It repeats the resume that must succeed until it does, so it wouldn't notice one that is sometimes refused. The check for a splice isn't repeated. |
+
+## The tests that 0.8.0 had loosened
+
+| Test | What became of it |
+|---|---|
+| `TestAStoredOrderThatErasesNothingIsReplaced`, which passed with three faults planted in the purge | It checks a stored order, and the store's own tests check the purge. Five faults were planted in `erase.go`: no purge, none of a file that arrives again, no search of dead space, no recount, and no purge of patches. Those tests caught each. |
+| `TestAMirrorThatFallsSilent…`, which no longer holds an election to 2.5 s | Unchanged. The election that failed it had three rounds of votes, which random timeouts allow, so that limit can only be flaky. The promised 5 s is held there and by the judge. |
+| The dying mirror's rows for apt | They avoid apt's own race, which no server can prevent. `setup` and the guide now set `Retries::Delay`, which is one row's setting. |
+| The judge's 5 s, less hiccups | Unchanged: it reports each excused stall. Far nodes still miss the limit at times, which is a known issue. |
