@@ -17,7 +17,7 @@ import (
 func (w *witnesses) carry(ctx context.Context, ids []string, watermark wire.Watermark) wire.WatermarkReply {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return wire.CarryWatermark(ctx, w.sources.origins(), wire.MaxWatermarkHops, ids, watermark)
+	return wire.CarryWatermark(ctx, w.sources.origins(), wire.NewTrip(), ids, watermark)
 }
 
 // keepCarrying keeps the origin's nodes informed of a mirror with fixed sources, as often as of any other, until ctx ends.

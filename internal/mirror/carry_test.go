@@ -235,8 +235,8 @@ func TestAWatermarkIsNotCarriedInCircles(t *testing.T) {
 		}))
 		m := startSite(t, withSource(u.config(), loop.URL))
 		self.Store(m.url)
-		wire.CarryWatermark(t.Context(), []*wire.Client{wire.NewClient(m.url, http.DefaultClient)}, 1000, []string{"stranger"}, wire.Watermark{})
-		if carried.Load() != wire.MaxWatermarkHops {
+		wire.CarryWatermark(t.Context(), []*wire.Client{wire.NewClient(m.url, http.DefaultClient)}, wire.Trip{ID: 1, Hops: 1000}, []string{"stranger"}, wire.Watermark{})
+		if carried.Load() != 1 {
 			t.Errorf("it was passed on %d times", carried.Load())
 		}
 	})

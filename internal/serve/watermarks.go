@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +22,7 @@ const (
 type watermarkHandler struct {
 	node Node
 	*watermarkTable
+	trips recentTrips
 }
 
 func (h *watermarkHandler) report(w *reply, r *http.Request, _ string) error {
@@ -49,25 +49,43 @@ type Carrier interface {
 
 // carry passes a report on if it asks for that, and returns what is known further on.
 func (h *watermarkHandler) carry(r *http.Request, ids []string, reported wire.Watermark) (beyond wire.WatermarkReply) {
-	hops, _ := strconv.Atoi(r.URL.Query().Get("hops")) // most have none
+	trip := wire.ParseTrip(r.URL.Query())
 	node, ok := h.node.(Carrier)
-	if !ok || hops <= 0 {
+	if !ok || trip.Hops <= 0 || !h.trips.isNew(trip) {
 		return beyond
 	}
 	next, last := node.CarryTo(reported)
-	if hops = min(hops, wire.MaxWatermarkHops) - 1; last {
-		hops = 0
+	if trip.Hops--; last {
+		trip.Hops = 0
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), carryTimeout+time.Duration(hops)*carryPerHop)
+	ctx, cancel := context.WithTimeout(r.Context(), carryTimeout+time.Duration(trip.Hops)*carryPerHop)
 	defer cancel()
 	var here wire.WatermarkReply
 	var confirming sync.WaitGroup
 	if last && reported.Version == 0 {
 		confirming.Go(func() { here.Head, _ = h.node.Latest(ctx, true) }) // 0 in an outage
 	}
-	beyond = wire.CarryWatermark(ctx, next, hops, ids, reported)
+	beyond = wire.CarryWatermark(ctx, next, trip, ids, reported)
 	confirming.Wait()
 	return beyond.Merge(here)
+}
+
+// recentTrips has the last trip that was passed on, of those that share a slot.
+type recentTrips struct {
+	mu    sync.Mutex
+	slots [1024]wire.Trip
+}
+
+// isNew notes a trip, and reports whether it can now get further than before.
+func (t *recentTrips) isNew(trip wire.Trip) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := &t.slots[trip.ID%uint64(len(t.slots))]
+	if last.ID == trip.ID && last.Hops >= trip.Hops {
+		return false
+	}
+	*last = trip
+	return true
 }
 
 // A Messenger is a [Node] that passes on watermarks for mirrors that can't reach a witness themselves.

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strconv"
@@ -79,13 +80,32 @@ func (c *Client) PassOnWatermark(ctx context.Context, to string, ids []string, w
 	return err
 }
 
-// CarryWatermark reports to some servers at once, each of which passes that on to its own sources, and so on for that
-// many hops. It merges the replies that come before ctx ends.
-func CarryWatermark(ctx context.Context, to []*Client, hops int, ids []string, w Watermark) (merged WatermarkReply) {
+// A Trip is one watermark's way towards the origin.
+type Trip struct {
+	// ID is random. A server that has seen it doesn't pass the watermark on again, since sources may name each other.
+	ID uint64
+	// Hops is how many more servers may pass it on.
+	Hops int
+}
+
+// NewTrip returns a Trip that may go as far as any.
+func NewTrip() Trip { return Trip{rand.Uint64(), MaxWatermarkHops} }
+
+// ParseTrip reads the query of a request for [PathWatermark]. Most have no hops.
+func ParseTrip(query url.Values) Trip {
+	id, _ := strconv.ParseUint(query.Get("trip"), 10, 64)
+	hops, _ := strconv.Atoi(query.Get("hops"))
+	return Trip{id, min(hops, MaxWatermarkHops)}
+}
+
+// CarryWatermark reports to some servers at once, each of which passes that on to its own sources.
+// It merges the replies that come before ctx ends.
+func CarryWatermark(ctx context.Context, to []*Client, trip Trip, ids []string, w Watermark) (merged WatermarkReply) {
 	replies := make(chan WatermarkReply, len(to))
 	for _, c := range to {
 		go func() {
-			reply, _ := c.postWatermark(ctx, url.Values{"id": ids, "hops": {strconv.Itoa(hops)}}, w) // silence shows nothing
+			query := url.Values{"id": ids, "trip": {strconv.FormatUint(trip.ID, 10)}, "hops": {strconv.Itoa(trip.Hops)}}
+			reply, _ := c.postWatermark(ctx, query, w) // silence shows nothing
 			replies <- reply
 		}()
 	}

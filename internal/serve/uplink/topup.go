@@ -79,7 +79,10 @@ func (f *Flow) WriteFrom(source Source, length int) (int, error) {
 	return f.send(length, source, func(done, n int) (sent int, _ error) {
 		if f.unsent.ration > 0 { // which has been waited for
 			f.topUp = topUp{size: n}
-			f.yieldCPU()
+			if f.sending.bytes-f.sending.yielded >= turnBytes {
+				source.Release(done)
+				f.yieldCPU()
+			}
 		} else if f.topUp.done(n) {
 			source.Release(done)
 			f.awaitTopUp()
