@@ -51,8 +51,9 @@ After recoveries that lost versions, a fault run saw four write-once names take 
 | What | Comes back from |
 |---|---|
 | The names of write-once files that lost versions added | The versions that return as a stage. Each gets a tombstone at once, so dropping the stage doesn't free it. |
+| The same, of versions that `recover` gives up, with `--up-to` or after a fork | Their manifests, which it reads [before it starts](bugs/given-up-versions-free-their-write-once-names.md). |
 | The names that they deleted, and suites' dates | The late checkpoint of a mirror or an old node, if the recovery lacks its version. A date returns only once, so `--allow-older-index` holds. |
-| An embargo | Nothing. No mirror may know of it. Old nodes know, but only their versions return. |
+| An embargo | Old nodes, with their revisions. [No mirror may know of it](bugs/recovery-forgets-an-embargo.md). |
 
 These have no warrant, since publishers make them by the thousand. So they count like a tag's name: for a week, and not after `--stolen` or a rotation. A thief of the retired key can use up names in that week, as with tags.
 

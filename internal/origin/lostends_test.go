@@ -238,3 +238,17 @@ func TestReturnedRevisionsAreAnEmbargoOnlyIfTheyWereOne(t *testing.T) {
 		wantRefusal(t, overwrite(t, client, files{"leak": "under embargo"}), "embargo")
 	})
 }
+
+func TestKnownAnEmbargoThatNothingRecordsOutlastsARecovery(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"f": "one"})
+		backUpAndLose(t, c, c.Nodes[0], func() { stageAsAdmin(t, client, "secret", files{"fix": "under embargo"}) })
+		meet(c.Nodes[0])
+		var fault error
+		if overwrite(t, client, files{"fix": "under embargo"}) == nil {
+			fault = errors.New("its file is published")
+		}
+		testbug.Known(t, "recovery-forgets-an-embargo", fault)
+	})
+}

@@ -38,3 +38,21 @@ and N must be kept in the first and dropped in the second.
 **A second reading,** by a model that wrote none of this: it holds for today's format, but the second option is dismissed wrongly: a grant is of use only with a credential that the admin key issued, which a thief of the online key can't make. Left to try: the publisher countersigns the finished root, and `recover` asks about a newest version that only mirrors have and nobody countersigned. A root covers its whole tree, so skipped versions don't matter; a thief who can also pose as the leader to a publisher would remain.
 
 That was not built. `TestKnownARecoveryOnABackupAsksAboutAThiefsVersion` shows what remains.
+
+## In 0.9.0
+
+A third model tried how well a countersignature would tell the two histories apart. It can come before readers get the version, or after.
+
+**Before.** The leader would wait for a publisher in the middle of each turn, for a round trip, or for a timeout if that publisher has died. Every publish would be slower, and any publisher could stall the rest. Not built.
+
+**After.** A thief's newest version then has none, but neither has a true one for a moment. [A script](../experiments/recovery/countersign) measured that moment on the real programs, with a tag standing in for the signature: one call after each publish, and one entry that reaches the mirror in a checkpoint.
+It had three nodes and a mirror on four busy cores, and 40 s for each row. Each tag starts a process, so a built one would do somewhat better.
+
+| Versions a second | Moments at which the mirror's newest version had none |
+|---|---|
+| 0.2 | 9 of 714 |
+| 0.8 | 49 of 727 |
+| 10.7 | 406 of 687 |
+
+So an ordinary recovery of a busy origin would mostly look just like a theft, and always while any publisher runs 0.8.0. `recover` would have to refuse the manual's command there, with nothing for the admin to go by, or adopt the version as it does now.
+It would help a quiet repository, for a second log entry and a second announcement with every publish. That was not built, and the bug stays open.

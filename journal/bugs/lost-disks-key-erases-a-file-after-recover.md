@@ -1,6 +1,6 @@
 # A lost disk's key erased a file after a recovery
 
-State: partly fixed (the retired key can still use up tags' and write-once names for a week)
+State: fixed, but for names, which the retired key can use up for a week; no fix keeps the promise that a name has one meaning
 
 **Found by** a model that tested the faults that the journal and manual record.
 
@@ -30,3 +30,16 @@ A late revocation or takedown now counts only with its warrant, and the code tha
 **Cost.** A true act with no warrant, which the recovery missed, must be given again. That is one from before 0.8.0, or a revocation that a full checkpoint had no room to sign.
 
 **What remains.** Names of tags and of write-once files have no warrants, since publishers make them by the thousand. To ignore them would let a lost version's name take other bytes. `--stolen` and `rotate` end that week. `TestKnownARetiredKeyUsesUpNoTagsName` shows that.
+
+### Why the names stay
+
+A third model looked for a fix, and built none. A late checkpoint or version comes from a mirror or an old node that has been serving it, to readers who hadn't heard of the recovery and so accepted the retired key.
+Whether the origin or a thief signed it, some reader may now hold that tag's version, or a CDN that path's bytes. If the origin then gives the name another meaning, it breaks the promise with its eyes open. That is why even `recover --stolen` keeps a thief's tags' names taken.
+
+| Option | Why not |
+|---|---|
+| Whoever tags signs a warrant, and a name with none is ignored | Released readers check no such thing, so the forged name has still been served. True tags of 0.8.0's publishers, and of keys that were granted after the backup, would be ignored too. |
+| The same for write-once names | 130 bytes for each package is 4 MiB for 30,000, and the checkpoint has no such room. |
+| `rotate` frees the names that came late | The admin can't tell the true ones from the rest, so it would give those a second meaning. |
+
+A name that is used up costs a new name. One that is used twice gives a wrong answer.
