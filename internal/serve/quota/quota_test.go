@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"fmt"
 	"log/slog"
 	"math"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/base/units"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
@@ -132,4 +134,19 @@ func TestTheCountOutlastsARestartOnADiskThatTakesNothing(t *testing.T) {
 		again.count(1e8, 0)
 		_ = again.save()
 	}
+}
+
+func TestKnownTheCountOutlastsARebootOnADiskThatTakesNothing(t *testing.T) {
+	t.Setenv("SLIPWAY_MARK_DIR", t.TempDir())
+	dir := t.TempDir()
+	m, _ := Open(dir, 1e9)
+	m.replace = func(path string, _ any) error { return &os.PathError{Op: "write", Path: path, Err: syscall.EROFS} }
+	m.count(2e8, 0)
+	_ = m.save()
+	t.Setenv("SLIPWAY_MARK_DIR", t.TempDir())
+	var fault error
+	if again, _ := Open(dir, 1e9); again.Standing().Used != 2e8 {
+		fault = fmt.Errorf("it counts %v", again.Standing().Used)
+	}
+	testbug.Known(t, "full-copy-on-write-disk-forgets-the-months-traffic", fault)
 }

@@ -55,10 +55,10 @@ type Link struct {
 	chatter      [Classes]atomic.Uint64
 	chatterLimit *rate.Limiter
 
-	queues     [Classes]chan struct{} // each a first-come, first-served lock
-	shortQueue chan struct{}
-	usualTurn  [Classes]atomic.Int64 // bytes, of the last turn that no other response was waiting for
-	cpu        cpuGate
+	queues      [Classes]chan struct{} // each a first-come, first-served lock
+	shortQueues [Classes]chan struct{}
+	usualTurn   [Classes]atomic.Int64 // bytes, of the last turn that no other response was waiting for
+	cpu         cpuGate
 
 	all         pacer     // the upload limit
 	readerShare pacer     // what other classes leave of the upload limit
@@ -102,10 +102,10 @@ type Options struct {
 
 // New returns a Link with no limit.
 func New(o Options) *Link {
-	l := &Link{Options: o, shortQueue: make(chan struct{}, 1), chatterLimit: rate.NewLimiter(chatterRate, shortResponse), cpu: newCPUGate()}
+	l := &Link{Options: o, chatterLimit: rate.NewLimiter(chatterRate, shortResponse), cpu: newCPUGate()}
 	l.flows.open = map[*Flow]struct{}{}
 	for class := range l.queues {
-		l.queues[class] = make(chan struct{}, 1)
+		l.queues[class], l.shortQueues[class] = make(chan struct{}, 1), make(chan struct{}, 1)
 		l.flows.hosts[class] = map[netip.Addr]*host{}
 	}
 	l.reviewer.governor.dedicated = o.Received != nil
@@ -131,7 +131,7 @@ func (l *Link) admit(f *Flow, want int) (int, error) {
 	}
 	switch {
 	case (f.sending.class == Reading || f.sending.class == Unproven) && f.sending.bytes+int64(want) <= shortResponse:
-		return f.queueFor(want, l.shortQueue, pacers)
+		return f.queueFor(want, l.shortQueues[f.sending.class], pacers)
 	case f.sending.host == nil:
 		return f.queueFor(want, l.queues[f.sending.class], pacers)
 	}

@@ -353,3 +353,27 @@ func TestWhoeverOnlyClaimsToBeAMirrorGetsHalfOfTheReadersPart(t *testing.T) {
 		}
 	})
 }
+
+func TestNewsForAMirrorWithNoPassWaitsBehindNoCrowd(t *testing.T) {
+	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+		for host := range 500 {
+			l.writers.Go(func() {
+				for !l.done.Load() {
+					f := l.open(host, Reading)
+					must(f.Write(make([]byte, 6000)))
+					f.End()
+					must(0, f.Close())
+				}
+			})
+		}
+		for host := range 50 {
+			l.flood(1000+host, 4, Unproven)
+		}
+		time.Sleep(3 * time.Second)
+		news, began := l.open(2000, Unproven), time.Now()
+		defer news.Close()
+		if must(news.Write(make([]byte, 1000))); time.Since(began) > 100*time.Millisecond {
+			t.Errorf("it waited %v", time.Since(began))
+		}
+	})
+}
