@@ -118,7 +118,7 @@ func (p *publication) awaitJobsRevert(ctx context.Context, before, after object.
 }
 
 // changedAgain returns one of a version's paths that a step adds, replaces or deletes, or "".
-// An index counts only if it becomes what it was in that version.
+// If that version brought a package, its indexes don't count, since a rerun would bring the package too. Otherwise one counts if it becomes what it was there.
 func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, before, after object.ID) (string, error) {
 	defer p.activity.begin()()
 	made, err := p.findRecorded(ctx, undone.Version)
@@ -127,6 +127,12 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 	}
 	reverted, _ := p.acquire(ctx, undone.Version) // or it has expired
 	then := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: reverted.Tree}
+	hadPackage := false
+	for path := range made.AllPaths { // whose error the next reading meets
+		if hadPackage = filename.KindOf(string(path)) == filename.Package; hadPackage {
+			break
+		}
+	}
 	next, stop := iter.Pull2(made.AllPaths)
 	defer stop()
 	path, pathErr, more := next()
@@ -143,6 +149,9 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 		if len(undone.Folders) == 0 && !undone.Covers(c) {
 			continue
 		}
+		if hadPackage && (isSharedByJobs(c.Path) || (anyIndex.MatchString(c.Path) && !filename.IsVersioned(c.Path))) {
+			continue
+		}
 		was, err := then.Find(ctx, c.Path)
 		if err != nil || c.Old.Kind == manifest.Absent || was.Same(c.New) || !isSharedByJobs(c.Path) {
 			return c.Path, err
@@ -151,9 +160,12 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 	return "", nil
 }
 
-var listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)[^/]*$`)
+var (
+	listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)[^/]*$`)
+	anyIndex     = regexp.MustCompile(`(?i)(^|/)(packages|sources|contents-|repodata|index)[^/]*$`)
+)
 
 // isSharedByJobs takes an index, a list of hashes, or the signature of either.
 func isSharedByJobs(path string) bool {
-	return filename.IsRewritten(path) || (filename.KindOf(path) == filename.Checks && listOfHashes.MatchString(path))
+	return filename.IsRewritten(path) || (!filename.IsVersioned(path) && listOfHashes.MatchString(path))
 }

@@ -172,6 +172,24 @@ func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
 	}
 }
 
+func TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"index.html": "first"})
+		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+		defer maker.Close()
+		run := func(job, built string) (control.Outcome, error) {
+			key := t.TempDir() + "/key"
+			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
+			content := files{built: job, job + ".log": "log", "index.html": job, "index.yaml": job, "sha256sums.txt": job, "core.db.tar.gz.old": "the last"}
+			return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
+		}
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "index-1.0.tgz")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		_, err := run("again", "index-1.0.tgz")
+		wantRefusal(t, err, "which was reverted")
+		testrepo.Must(run("sibling", "other-1.0.tgz"))
+	})
+}
+
 func TestARerunThatRacesItsRevertDoesNotUndoIt(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"first": "version"})

@@ -24,7 +24,7 @@ const (
 	streamStart = 30
 	// largeDictionary is where a decoder needs one of largeSearches.
 	largeDictionary = 16 << 20
-	// maxZstdWindow is that of zstd --long=31, or what a 32-bit machine has room for. Only as much of it as the text fills is used.
+	// maxZstdWindow is that of zstd --long=31, or what a 32-bit machine has room for.
 	maxZstdWindow = min(2<<30, math.MaxInt/8+1)
 )
 
@@ -83,6 +83,7 @@ func (s *deepSearch) searchStreams(file io.Reader, levels int) error {
 		return nil
 	}
 	for skipToStream(in) {
+		in = narrowZstdWindow(in)
 		left := in.Buffered()
 		s.budget -= openCost
 		if plain, err := s.open(in, levels-1); err == nil {
@@ -131,6 +132,21 @@ func skipToStream(in *bufio.Reader) bool {
 		}
 		_, _ = in.Discard(len(text) - streamStart + 1)
 	}
+}
+
+// narrowZstdWindow spares a short stream from zstd --long=31 the 2 GiB that the decoder would take at once. It changes
+// the frame's header in the buffer, and returns the reader to go on with.
+func narrowZstdWindow(in *bufio.Reader) *bufio.Reader {
+	const short, windowAt, usualLog, leastLog = 4 << 20, 5, 27, 10
+	start, _ := in.Peek(streamStart)
+	if header := (zstd.Header{}); header.Decode(start) != nil || header.WindowSize <= 1<<usualLog {
+		return in
+	}
+	in = bufio.NewReaderSize(in, short)
+	if rest, _ := in.Peek(short); len(rest) < short {
+		rest[windowAt] = (usualLog - leastLog) << 3
+	}
+	return in
 }
 
 var errNoStream = errors.New("no compressed stream begins here")

@@ -70,10 +70,11 @@ func TestManySmallStreamsAreSearchedCheaply(t *testing.T) {
 		content string
 		most    uint64
 	}{
-		"xz":                     {strings.Repeat(compressXZ(t, xz.WriterConfig{DictCap: 32 << 20}, "hello")+"next", 500) + compress(t, "xz", key), 1 << 30},
-		"xz that asks for 4 GiB": {strings.Replace(compress(t, "xz", key), "\x21\x01\x16", "\x21\x01\x28", 1), 64 << 20},
-		"zstd":                   {strings.Repeat(wideZstd+"next", 500) + compress(t, "zstd", key), 1 << 30},
-		"bzip2":                  {strings.Repeat("BZh9......", 20_000) + compress(t, "gzip", key), 20 << 30},
+		"xz":                       {strings.Repeat(compressXZ(t, xz.WriterConfig{DictCap: 32 << 20}, "hello")+"next", 500) + compress(t, "xz", key), 1 << 30},
+		"xz that asks for 4 GiB":   {strings.Replace(compress(t, "xz", key), "\x21\x01\x16", "\x21\x01\x28", 1), 64 << 20},
+		"zstd":                     {strings.Repeat(wideZstd+"next", 500) + compress(t, "zstd", key), 1 << 30},
+		"zstd that asks for 2 GiB": {strings.Replace(wideZstd, "\x78", "\xa8", 1) + "next" + compress(t, "zstd", key) + "!", 512 << 20},
+		"bzip2":                    {strings.Repeat("BZh9......", 20_000) + compress(t, "gzip", key), 20 << 30},
 	} {
 		content := compress(t, "gzip", c.content)
 		var before, after runtime.MemStats

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestARerunUndoesNoRevertHoweverItChangesTheFile`. The case failed before, and passes.
 
-**Cost.** After a revert, a sibling job with the same id that rewrites some other index, such as Helm's `index.yaml`, needs a new id or `--allow-undo`.
+**Cost.** At first that [refused siblings](job-that-rewrites-a-conda-pip-or-helm-index-is-refused-after-anothers-revert.md) which rewrite other indexes.

@@ -469,6 +469,7 @@ func TestNoClientIsSentToAListAheadOfItsWholePool(t *testing.T) {
 	const release, missing = "dists/s/Release=MD5Sum:,_00_15_source/Sources ", `names "pool/a", which would be missing`
 	runOnBase(t, []row{
 		{name: "with its Release", base: "dists/s/source/", send: release + list, want: missing},
+		{name: "and its folder's own", base: "dists/s/source/Release=Component:main", send: release + list, want: missing},
 		{name: "ahead of its Release", base: "dists/s/source/", send: list, want: "+" + name, noPool: name},
 		{name: "which then comes", base: list, send: release, want: missing},
 		{name: "with a new list", base: "dists/s/source/Sources=Filename:pool/b", send: release + list, want: missing},

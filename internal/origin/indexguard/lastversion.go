@@ -72,7 +72,9 @@ func (f *finder) awaitsRelease(list *index) (bool, error) {
 			if isUnavailable(err) { // so its own check will say what is wrong
 				return false, nil
 			}
-			return err == nil && !known.Recognized, err
+			if err != nil || known.Recognized { // the Release in a binary-* folder lists nothing
+				return false, err
+			}
 		}
 		if err != nil {
 			return false, err
