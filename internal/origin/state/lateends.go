@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 )
 
 // A stage that a recovery keeps may have been dropped, landed or reverted in what the recovery missed. Only a
@@ -24,13 +25,34 @@ func (s *State) LateEnds(found LateEnds) (commands []Command) {
 	if err != nil || !s.AtVersion9() {
 		return nil
 	}
-	if endings := without(found.Endings, own.Endings, s.Staged.LostEndings); len(endings) > 0 {
+	if endings := s.mayMatter(without(found.Endings, own.Endings, s.Staged.LostEndings)); len(endings) > 0 {
 		commands = append(commands, Command{LateEnds: &LateEnds{Endings: endings}})
 	}
-	if reverted := without(found.Reverted, own.Reverted); len(reverted) > 0 {
+	wasPushedOut := func(r checkpoint.Reverted) bool {
+		return len(own.Reverted) == checkpoint.Recent && r.Version <= own.Reverted[0].Version
+	}
+	if reverted := slices.DeleteFunc(without(found.Reverted, own.Reverted), wasPushedOut); len(reverted) > 0 {
 		commands = append(commands, Command{LateEnds: &LateEnds{Reverted: reverted}})
 	}
 	return commands
+}
+
+// mayMatter leaves out the endings that this history has had too, and forgotten. Mirrors show an old checkpoint for good.
+func (s *State) mayMatter(endings []checkpoint.Ending) []checkpoint.Ending {
+	if len(endings) == 0 {
+		return nil
+	}
+	staged := map[checkpoint.RevisionHash]bool{}
+	for _, stage := range s.Staged.Open {
+		if stage.Precedes(s.Head().Version) {
+			for _, r := range stage.Revisions {
+				staged[r.Hash()] = true
+			}
+		}
+	}
+	return slices.DeleteFunc(endings, func(e checkpoint.Ending) bool {
+		return !staged[e.Revision] && e.Version+1 < s.checkpoint.Recovery(trust.Epoch(e.Version)+1).LacksFrom
+	})
 }
 
 func (s *State) takeLateEnds(late LateEnds) {
