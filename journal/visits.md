@@ -111,3 +111,32 @@ Two ideas were not built. A request for a package shows that a lone client's com
 - A loop that rests for under 3 s, and waits for longer than that on a third party in each command, looks like a poller that is out of step.
 
 A command that is silent for 2 minutes looks like two. And at an address that is never quiet, whichever command is under way at the move is mixed, unless its connection is its own.
+
+## Rounds in any order
+
+The recordings had three repositories, which every parallel client asks for at once. With more, testers found dnf 5, a far micromamba and a far pacman [stale for minutes](bugs/dnf5-with-four-changed-repositories-stays-stale.md): the changed ones never met, and no round came twice in one order.
+
+No command asks twice for four entry points, but for retries and dnf's fetch after a prompt. So a request that comes while a changed one is held now begins a command, if all of these hold:
+
+- Since a pause of 3 s, four of the last round's entry points have come again, changed or not. For dnf that is three, all that it asks for at once.
+- That round stood apart by 3 s, and had no repeat and no failure.
+- No changed file has been given since the pause.
+- No held one has had its signature read and not its list, as dnf leaves it at a prompt.
+
+Simulated clients with 4 to 30 repositories, at 1 to 350 ms, then get the newest version in every command. The model's figures below also have the changes for [retries](bugs/parallel-update-names-two-versions.md#after-a-failed-answer) and for [apt's one round](bugs/command-that-looks-like-a-poll-is-mixed.md#a-second-look). Each is of 160,000 commands.
+
+| Life | Mixed: before; after | Stale: before; after |
+|---|---|---|
+| Polls | 0; 0 | 2,444; 2,444 |
+| Polls and reads slowly | 0; 0 | 4,628; 3,750 |
+| Errors and prompts | 0; 0 | 46,327; 48,892 |
+| And stalls | 4; 6 | 54,137; 57,000 |
+| And stalls by a proxy | 10; 7 | 53,909; 56,985 |
+| And other repositories | 9; 2 | 67,325; 68,598 |
+| All that by a proxy | 36; 16 | 74,426; 76,049 |
+| Shared, every 10 s, slowly | 323; 301 | 11,830; 11,989 |
+| Shared, every second | 10; 12 | 12,172; 13,241 |
+
+Any change to a hold shifts all of the model's later draws, so counts under about 20 are mostly chance.
+
+LABRUNS

@@ -13,3 +13,11 @@ State: partly fixed; no rule can fix the rest
 **Test.** `TestACommandForOtherRepositoriesIsNotSplit` and `TestRecordedCommandsAreWholeAndFresh`. `TestKnownACommandThatLooksLikeAPollIsMixed` shows what remains.
 
 **Cost.** dnf 4 and serial pacman are a command behind when several of their repositories change.
+
+## A second look
+
+A model printed nine of zypper's mixed commands. In six, the round that the guess went by had itself followed another request within half a second, so nothing showed that it was a command. apt's and zypper's one round must now have stood apart.
+With [the other changes of that day](../visits.md#rounds-in-any-order), the four hardest lives went from 59 mixed commands of 640,000 to 31, and the worst client from 16 of 20,000 to 9. The stale ones rose from 39% to 40%, and among errors apt's from 32% to 44%, since a fifth of those commands follow another within half a second.
+The other three were the pair above, request for request. `TestARoundThatFollowedAnotherRequestAtOnceIsNoCommand` was seen to fail without this.
+
+A dnf 5 that was at a prompt while its version was lost is [no longer mixed](dnf-that-polls-keeps-a-lost-version.md).

@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestADnfThatPollsLeavesALostVersion`.
 
-**Cost.** A dnf 5 that is at a prompt for its first repository when its version is lost can be mixed.
+**Cost.** At first, a dnf 5 that was at a prompt for its first repository when its version was lost could be mixed. A visit now knows that it has read that repository's signature and not its list, and refuses it: `TestADnfThatWasAtAPromptWhileItsVersionWasLostIsRefused`, seen to fail without that.

@@ -23,3 +23,5 @@ since the last full update got 404. Nothing wrong is installed, and a full updat
 It could refuse only an update into another folder, but apt doesn't tell a hook its options. And `pin --renew` could search for the version of apt's lists, which is a second copy of `setup`'s method for a recipe that `setup` replaces.
 
 Nor can `pin` choose better. The recipe's source names one list for every lists folder, and two folders with indexes of two versions need two pins. To hold the pin back for the other folder's update would hide new packages from it, in silence.
+
+So no answer of `pin` is right for both folders, and the script that moves the list is the machine's own. A later model read this again and found no other way in. The cure is `slipway setup apt`.

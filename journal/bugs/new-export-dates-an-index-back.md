@@ -15,3 +15,7 @@ Redating all of an older export was weighed three times. Copying needs room for 
 **Test.** `TestANewExportDatesNothingBeforeARecovery` and `TestARecoveryRedatesAnExportThatMissedTheLostVersion`, both seen to fail without the fix. `TestKnownARecoveryRedatesAPackageThatTheLostVersionHadReplaced` shows what remains.
 
 **Cost.** Exports from before and after a recovery differ in their old files' times, so an rsync copy that moves between them compares every file. Going back past the recovery with `--version` copies a newer export's files.
+
+**A real attempt at the packages.** A later model made them redatable like any other file. The test above then passed. But with 200 packages of 1 MiB, the first update after a recovery wrote 210 MB where it had written 11 kB: the whole tree, before the export could leave the lost version, and every rsync copy would then read all of it.
+Where half of the free space doesn't hold that, the larger packages keep their times all the same. Nothing can single out the packages that need it, since the versions that replaced them are the lost ones. So it was taken out again.
+The harm needs a package that a lost version replaced under the same name, and a client that has those bytes from another server and goes by time alone. A write-once pattern rules that out, and so does a new export.

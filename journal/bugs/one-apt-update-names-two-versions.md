@@ -26,7 +26,7 @@ The check of the promises then passed on the same seed, with 202 whole updates.
 
 **What remains.** Seed 93104 of the check, with storms of faults, ran three times. In one, three updates in a row of one client named two versions, each changing at its second repository: the guess of where commands begin had got out of step. Their content fitted. The visit's first entry point now always begins a command after a pause, which `TestAPollerThatMissedItsFirstRepositoryOnceHasOneVersion` shows. In 16 more runs of 120 s, twelve of that seed and four of 93105, no apt update named two versions.
 In another of the first three, 7 packages of retained versions gave 410, which is [a bug of its own](redirector-gives-410-for-a-retained-package.md).
-Four of the 16 broke the rule `visit-retry`: [a pacman that retries](parallel-update-names-two-versions.md#after-a-failed-answer) is still given two names.
+Four of the 16 broke the rule `visit-retry`: [a pacman that retries](parallel-update-names-two-versions.md#after-a-failed-answer) was still given two names.
 
 **What failed.** A first fix covered only apt's own connections. Moving only at a command's first request wasn't built: a client whose second repository changes would then need the guess, and be a command behind.
 Remembering for good that a client had asked for several entry points at once gave 2.6% of a shared dnf 4's commands two names, since two machines look like that. A hold that nobody joins now clears it.

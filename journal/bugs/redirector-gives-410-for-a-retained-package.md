@@ -1,6 +1,6 @@
 # The redirector gives curl 410 for a retained package
 
-State: open
+State: fixed
 
 **Found by** a model's check of a recorded history against the promises: seed 93104, with storms of faults and a retention of 15 s. It showed in 6 of 12 runs of 120 s, with 1 to 5 refusals among about 700 downloads.
 
@@ -19,10 +19,14 @@ A visit holds its version and is stale for at most 30 minutes, so it takes a los
 **Evidence.** A build that logged each 410 showed the first two on the real programs: `curl/8.9` was refused `b8_1.deb` in a visit at version 26, whose other read was `pulled/index`, 70 s earlier.
 On the simulated clock both forms of the third give that answer. The six runs recorded neither the client nor the text, so that they had this cause is inferred, as is that the cut-off redirector was behind in its checkpoint or its offer. Whether 0.8.0 does the same wasn't tried.
 
-**Test.** `TestKnownAWriteOncePackageOutlastsTheVisitThatReadAListOfHashes` is expected to fail. It has the deleted package.
+**Fix.** By a model. Before a package is refused for a lost visit, it is sought as a package manager's would be: in the newest version, at the peers and in the retained versions. It is given if it is write-once there, and gets 503 while the checkpoint is behind.
+Only requests that got 410 take that path, so no other waits.
+
+**Test.** `TestAWriteOncePackageOutlastsTheVisitThatReadAListOfHashes` and `TestAPackageIsNotCalledGoneWhileTheCheckpointIsBehind`, both seen to fail without the fix. [The check's runs](parallel-update-names-two-versions.md#after-a-failed-answer) bear the inferred cause out.
+
+**Cost.** Such a request can wait 3 s for the checkpoint, and 5 s for the history.
 
 **What was weighed.** Giving any package from the newest version once its visit is lost is one line, but `tool-2.x.tar.gz` may have been replaced, and would no longer fit its hashes.
-The fix is to find the package in the retained versions, prove it write-once there, and wait for the checkpoint as `checkResume` does. That changes which requests wait or get 503, and there was no time left to test it.
 
 **Wrong guesses.** Mirrors that skip versions in [a step](../steps.md), the new start of a mirror's retention, and a young version that is taken for expired. Nothing pointed to any of them: no refusal came from a mirror.
 We also ruled the visit out at first, since a download moves one that has read only files, and we had missed that the check's readers share `User-Agent`s.

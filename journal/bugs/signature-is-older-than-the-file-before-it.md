@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestAFileAndItsSignatureAgreeInEitherOrder`, seen to fail without the fix, and `TestDownloadsAloneAreAlwaysTheNewest`.
 
-**Cost.** A lone file now takes a round of the peers' agreement. After a changed signature, a download can be stale until two minutes of silence. A visit remembers only its last four downloads.
+**Cost.** A lone file now takes a round of the peers' agreement. After a changed signature, a download can be stale until two minutes of silence. At first a visit [forgot all but four downloads](five-downloads-then-their-sums-disagree.md).
