@@ -25,8 +25,5 @@ func endsADownload(extension string) bool {
 	return slices.Contains(images, extension) || slices.Contains(compressors, extension) || slices.Contains(archives, extension) || slices.Contains(packages, extension)
 }
 
-// MayBeAnyDatabase reports whether a file, or the one that it signs, passes for pacman's only by an extension that others have too, as geoip.db does.
-func MayBeAnyDatabase(file string) bool {
-	signed, _ := cutExtension(file, signatures)
-	return slices.Contains(databases, path.Ext(signed))
-}
+// MayBeAnyDatabase reports whether a file passes for pacman's only by an extension that others have too, as geoip.db does.
+func MayBeAnyDatabase(file string) bool { return slices.Contains(databases, path.Ext(file)) }

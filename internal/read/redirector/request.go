@@ -64,22 +64,28 @@ func newRequest(x serve.Exchange, raw string) *request {
 	if r.kind == filename.Other && r.client == packageManager {
 		r.kind = filename.Index
 	}
-	address := x.Client().As16()
-	name := append(append(make([]byte, 0, 128), address[:]...), x.UserAgent()...)
-	if r.isLoose() {
+	r.key = r.keyOf(r.isLoose())
+	return r
+}
+
+func (r *request) keyOf(loose bool) peers.Key {
+	address := r.Client().As16()
+	name := append(append(make([]byte, 0, 128), address[:]...), r.UserAgent()...)
+	if loose {
 		name = append(name, 0)
 	}
 	sum := object.Sum(name)
-	r.key = peers.Key(binary.BigEndian.Uint64(sum[:]))
-	return r
+	return peers.Key(binary.BigEndian.Uint64(sum[:]))
 }
 
 // isLoose reports whether a tool such as curl asks for something else than a repository's index. Those have a visit of their own,
 // so that an update which is under way with the same tool doesn't keep a download old.
 func (r *request) isLoose() bool {
 	isIndex := r.kind == filename.EntryPoint || r.kind == filename.Index || r.kind == filename.HashedIndex || filename.InSuite(r.path)
-	return (r.client == carefulClient || r.client == downloader) && (!isIndex || filename.MayBeAnyDatabase(r.path))
+	return !isIndex && r.isByDownloader()
 }
+
+func (r *request) isByDownloader() bool { return r.client == carefulClient || r.client == downloader }
 
 // forVisit returns what a visit takes from a request. visit/testdata has what each tool sends.
 func (r *request) forVisit() visit.Request {

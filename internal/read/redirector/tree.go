@@ -72,7 +72,7 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 		return err
 	case r.isPackage():
 		if r.isLoose() {
-			t.noteDownload(r)
+			t.noteDownload(r, from)
 		}
 		return t.files.deliver(r, from)
 	}

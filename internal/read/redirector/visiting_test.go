@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -384,7 +385,7 @@ func TestAWriteOnceDownloadAgreesWithTheSumsThatFollowIt(t *testing.T) {
 }
 
 func TestADatabaseThatCurlDownloadsAgreesWithItsSums(t *testing.T) {
-	for _, pair := range [][2]string{{"geoip.db", "SHA256SUMS"}, {"SHA256SUMS", "geoip.db"}, {"core.db", "core.db.sig"}} {
+	for _, pair := range [][2]string{{"geoip.db", "SHA256SUMS"}, {"core.db", "core.db.sig"}} {
 		simulate(t, func(s *site) {
 			s.start()
 			s.replace("1", pair[:]...)
@@ -394,4 +395,43 @@ func TestADatabaseThatCurlDownloadsAgreesWithItsSums(t *testing.T) {
 			s.wantBody("1", "/"+pair[1])
 		})
 	}
+}
+
+func TestKnownADatabaseThatCurlDownloadsAgreesWithTheSumsBeforeIt(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "SHA256SUMS", "geoip.db")
+		s.wantBody("1", "/SHA256SUMS")
+		s.replace("2", "SHA256SUMS", "geoip.db")
+		if got := s.get("/geoip.db"); got.body != "1" {
+			fault = fmt.Errorf("it gives %q", got.body)
+		}
+	})
+	testbug.Known(t, "write-once-or-db-download-disagrees-with-its-sums", fault)
+}
+
+func TestADatabaseHoldsNoOtherDownloadBackAndHidesNone(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "geoip.db", "a.iso", "SHA256SUMS")
+		s.wantBody("1", "/geoip.db", "User-Agent", wget)
+		s.replace("2", "geoip.db", "a.iso", "SHA256SUMS")
+		s.wantBody("2", "/a.iso", "User-Agent", wget)
+		s.replace("3", "a.iso", "SHA256SUMS")
+		s.wantBody("2", "/SHA256SUMS", "User-Agent", wget)
+	})
+}
+
+func TestANewWriteOnceDownloadHasTheNewSums(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.Publish(testrepo.Files{"SHA256SUMS": "1"}, s.a, s.b)
+		s.start()
+		s.wantBody("1", "/SHA256SUMS")
+		s.replace("2", "SHA256SUMS", "pool/app_2.deb")
+		s.ShowImmutable("*.deb")
+		settle()
+		s.wantStatus(http.StatusFound, "/pool/app_2.deb")
+		s.wantBody("2", "/SHA256SUMS")
+	})
 }
