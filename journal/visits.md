@@ -139,4 +139,9 @@ Simulated clients with 4 to 30 repositories, at 1 to 350 ms, then get the newest
 
 Any change to a hold shifts all of the model's later draws, so counts under about 20 are mostly chance.
 
-LABRUNS
+`slipway-lab one-url --duration 5m --two-entries --seed 901` ran once on each side, on four cores of a very busy machine. The second run had less CPU, and so fewer installs.
+
+| | Installs | Failed | Mixed: alone; shared | Stalest | From mirrors |
+|---|---|---|---|---|---|
+| Before | 1,336 | 1 | 0; 2 | 294 s | 96.6% |
+| After | 1,046 | 0 | 0; 0 | 280 s | 97.0% |
