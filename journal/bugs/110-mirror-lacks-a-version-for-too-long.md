@@ -1,6 +1,6 @@
 # 110. A mirror lacks a version for more than 10 s
 
-State: partly fixed (a wait of 20 to 60 s remains when more than eight relays go on fetching but give nobody anything, or all freeze in the middle of a change)
+State: partly fixed (a wait of 20 to 60 s remains when more than eight relays keep requests waiting and give nobody anything, or all freeze in the middle of a change)
 
 **Found by** a model's fault run, in seed 43002: 12.5 s, while the mirror's relays were wiped, killed and full in turn. That record is gone, so its own cause can't be
 shown. A model then found a way to break the same promise.
@@ -15,11 +15,14 @@ in its first 3 s of waiting isn't [rationed](081-starved-fleet-floods-origin.md)
 
 The ration added a wait of its own: leaves behind relays that answer but give nothing looked like a starved fleet. Such leaves [no longer count as starved](../ration.md#who-counts-as-starved).
 
-What remains is more than eight relays that keep asking the origin while they pass nothing on, and peers that all freeze after they have begun to give. For their first seconds, both look
+Relays that say at once that they lack what the plan has them pass on can be told from starved ones, which wait for it. A mirror that has had three such answers and no object
+now insists after 3 to 6 s. Behind twelve such relays, with no push, the simulator's last mirror took 51 s, and now takes 5 to 7. Its starved fleets still take 4.1 to 7.5 copies. It wasn't run on real machines.
+
+What remains is more than eight relays that keep asking the origin while they keep their followers' requests waiting, and peers that all freeze after they have begun to give. For their first seconds, both look
 just like a fleet that is short of CPU, in which the origin must refuse. So the mirrors beyond the ration wait 20 to 60 s.
 
 **Test** `TestAMirrorWhosePeersAllFreezeHasEachVersionInTime`, which took 10.4 to 13.9 s without the ping, and `TestAMirrorWhosePeersAreFrozenInsistsSoon`.
-`TestMirrorsBehindStuckRelaysHaveAVersionInTime` took 58 s while all who asked were counted. `TestKnownMirrorsBehindManyStuckRelaysHaveAVersionInTime` shows what remains, and is expected to fail.
+`TestMirrorsBehindStuckRelaysHaveAVersionInTime` took 58 s while all who asked were counted. `TestMirrorsBehindManyStuckRelaysHaveAVersionInTime` was an expected failure. `TestKnownManySlowRelaysHoldNobodyBack` has the fleet that those which remain look like.
 
 **Cost** A request of about 400 bytes every 2 s from each idle mirror to one peer.
 

@@ -68,23 +68,13 @@ func TestMirrorsBehindStuckRelaysHaveAVersionInTime(t *testing.T) {
 	})
 }
 
-func TestPushedMirrorsBehindManyStuckRelaysHaveAVersionInTime(t *testing.T) {
-	if took := lagBehindStuck(t, 12, false); took > 10*time.Second {
-		t.Errorf("the last mirror took %v", took)
-	}
-}
-
-// More than eight relays that fetch, and give each other nothing, look like relays that are starved.
-func TestKnownMirrorsBehindManyStuckRelaysHaveAVersionInTime(t *testing.T) {
-	took := lagBehindStuck(t, 12, true)
-	if took > 70*time.Second {
-		t.Fatalf("the last mirror took %v", took)
-	}
-	var fault error
-	if took > 10*time.Second {
-		fault = fmt.Errorf("the last mirror took %v", took)
-	}
-	testbug.Known(t, "110-mirror-lacks-a-version-for-too-long", fault)
+func TestMirrorsBehindManyStuckRelaysHaveAVersionInTime(t *testing.T) {
+	bothWays(t, func(t *testing.T, noShreds bool) {
+		took := lagBehindStuck(t, 12, noShreds)
+		if t.Logf("the last mirror took %v", took); took > 10*time.Second {
+			t.Fail()
+		}
+	})
 }
 
 // Relays that are all slow look like a starved fleet, though the origin could feed everyone.

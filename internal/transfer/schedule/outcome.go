@@ -127,6 +127,9 @@ func (s *Scheduler) answered(r *Request, atLimit bool, now time.Time) {
 		if r.state == inLane && r.Wait == parkFor && source.effort.given == 0 { // by the plan it should have waited for them
 			s.rest(source, now)
 			source.effort.passedOver = true
+			if now.Sub(r.created) < deniesWithin {
+				s.supply.denials++
+			}
 		}
 		return // or one that has nothing would be the quickest of all
 	}

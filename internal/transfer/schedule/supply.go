@@ -37,6 +37,10 @@ const (
 	// Nor may one whose peers have not said a word in the first frozenAfter, though it has asked them.
 	// Later on, a full uplink can make a peer as silent.
 	frozenAfter = patience + widening
+	// Nor may one that has been given nothing for between one and two times frozenAfter, if stuckLanes relays have
+	// said at once that they lack what the plan has them pass on. A relay that is only starved waits for that.
+	stuckLanes   = 3
+	deniesWithin = time.Second
 	// yieldFor is long enough for the holders that work to fetch a change, and for the others to find them.
 	yieldFor = 5 * time.Second
 	// A job that is added within stallRemembered of a stalled push is taken to be for that push's objects.
@@ -60,6 +64,8 @@ type supply struct {
 	unfed time.Duration
 	// parked is the part of that in which a relay had replied, and was waiting for objects itself.
 	parked time.Duration
+	// denials counts the lanes that relays have refused at once in that time.
+	denials int
 	// silent is the time spent waiting for the first byte or offer, until heard. It leaves
 	// out time in which this process wasn't run, since its peers may share its cores.
 	silent time.Duration
@@ -158,14 +164,18 @@ func (s *supply) gained(from *Source) {
 }
 
 func (s *supply) progress() {
-	s.unfed, s.parked = 0, 0
+	s.unfed, s.parked, s.denials = 0, 0, 0
 	s.flowing = true
 	s.crawled = s.rescuingFor
 }
 
 // cutOff reports whether the ordinary sources have given nothing for too long to be merely slow.
 func (s *supply) cutOff() bool {
-	return s.frozen() || s.unfed >= scale(cutOffAfter, 1+2*s.widenFrom)+min(s.crawled+scale(s.parked, parkedShare), mostCrawl)
+	return s.frozen() || s.stuck() || s.unfed >= scale(cutOffAfter, 1+2*s.widenFrom)+min(s.crawled+scale(s.parked, parkedShare), mostCrawl)
+}
+
+func (s *supply) stuck() bool {
+	return !s.flowing && s.denials >= stuckLanes && s.parked < s.unfed/2 && s.unfed >= scale(frozenAfter, 1+s.widenFrom)
 }
 
 func (s *supply) frozen() bool { return s.silent >= frozenAfter }
