@@ -199,6 +199,27 @@ func TestWhatIsDatedAheadOfAMirrorsClockIsNoNews(t *testing.T) {
 	})
 }
 
+func TestAStaleSourceThatASiteHasLeftEndsNoDoubt(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		uplink := start(t, u.config())
+		stale, other := startSite(t, withSource(u.config(), uplink.url)), start(t, u.config())
+		c := withSource(u.config(), stale.url)
+		m := startSite(t, c)
+		m.await(u.publish(files{"file": {1}}))
+		m.stop()
+		backup := copyOf(t, c)
+		uplink.stop()
+
+		m = startSite(t, withSource(c, other.url))
+		m.await(u.publish(files{"file": {2}}))
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+		m.stop()
+		m = startSite(t, backup)
+		time.Sleep(10 * time.Second)
+		m.expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
 func TestASingleRunEndsNoDoubtOnOneSourcesWord(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		stale := start(t, u.config())

@@ -15,7 +15,10 @@ import (
 // heartbeatSkew is how far ahead of a mirror's clock a heartbeat may be dated, and still count as new.
 const heartbeatSkew = 5 * time.Second
 
-var errKnowsNoVersion = errors.New("it knows of no version")
+var (
+	errKnowsNoVersion = errors.New("it knows of no version")
+	errOtherSources   = errors.New("the mirror may have had other sources")
+)
 
 // resolveDoubt seeks bounds on what the mirror has offered, until it is out of doubt or ctx ends. See [floor].
 // The origin's head is one. The watermark is a lower one if the mirror is behind, and needs no origin.
@@ -218,7 +221,9 @@ func (m *Mirror) askForBound(ctx context.Context) (bound uint64, answered bool) 
 
 // newestOfAllSources needs an answer from each fixed source, and one that doesn't withhold /latest.
 // Were that asked of all, two mirrors that name each other would wait for ever.
+// It is no bound if the mirror has told anyone of more, since it then had a source that knew more than these do.
 func (m *Mirror) newestOfAllSources(ctx context.Context) (newest uint64, inDoubt error) {
+	heard := m.witnesses.mostHeard(ctx)
 	inDoubt = errKnowsNoVersion
 	for _, source := range m.sources.origins() {
 		if inDoubt != nil {
@@ -229,6 +234,9 @@ func (m *Mirror) newestOfAllSources(ctx context.Context) (newest uint64, inDoubt
 			return 0, err
 		}
 		newest = max(newest, version)
+	}
+	if heard > newest {
+		return 0, errOtherSources
 	}
 	return newest, inDoubt
 }

@@ -335,10 +335,7 @@ func (w *witnesses) tellLast(ctx context.Context) {
 func (w *witnesses) vouch(ctx context.Context, held uint64) (bound uint64, ok bool) {
 	saved := w.state()
 	witnesses := w.sources.panelWith(saved.Peers)
-	carried := make(chan wire.WatermarkReply, 1)
-	go func() { carried <- w.carry(ctx, w.ids(), wire.Watermark{}) }()
-	answers := report(ctx, witnesses.clients, w.ids(), wire.Watermark{})
-	beyond := <-carried
+	answers, beyond := w.ask(ctx, witnesses)
 	highest := max(highestOf(answers).Version, beyond.Version)
 	if bound, ok := witnesses.bound(answers, held); ok && highest <= bound {
 		return bound, true
@@ -347,6 +344,25 @@ func (w *witnesses) vouch(ctx context.Context, held uint64) (bound uint64, ok bo
 		return held, true
 	}
 	return beyond.Head, beyond.Head >= held
+}
+
+// ask returns what some witnesses remember of the mirror, and what the servers behind its sources do.
+func (w *witnesses) ask(ctx context.Context, witnesses panel) (answers map[string]wire.Watermark, beyond wire.WatermarkReply) {
+	carried := make(chan wire.WatermarkReply, 1)
+	go func() { carried <- w.carry(ctx, w.ids(), wire.Watermark{}) }()
+	answers = report(ctx, witnesses.clients, w.ids(), wire.Watermark{})
+	return answers, <-carried
+}
+
+// mostHeard returns the highest version that any fixed source, or server behind one, has heard of from the mirror.
+// That is anyVersion if it has had other sources since, or if one doesn't answer.
+func (w *witnesses) mostHeard(ctx context.Context) uint64 {
+	sources := w.sources.panelWith(nil)
+	answers, beyond := w.ask(ctx, sources)
+	if len(answers) < len(sources.clients) {
+		return anyVersion
+	}
+	return max(highestOf(answers).Version, beyond.Version)
 }
 
 // report gives some witnesses one watermark, and returns the answers that come within askTimeout.
