@@ -82,13 +82,15 @@ func TestATakedownThatIsRunAgainAfterARecoverySparesAMendedFile(t *testing.T) {
 	}
 }
 
-func TestAJobThatIsRunAgainAfterARecoveryUndoesNoRevert(t *testing.T) {
-	const jobs = `named() { rm -rf out job.key; mkdir out; echo bad >out/named-$3; echo log >out/log-$1; slipway grant publisher job-$1 --key ci.key --ttl 1h -o job.key
+// rerunScripts define two jobs: one with its own key and an id, and one with neither.
+const rerunScripts = `named() { rm -rf out job.key; mkdir out; echo bad >out/named-$3; echo log >out/log-$1; slipway grant publisher job-$1 --key ci.key --ttl 1h -o job.key
 			slipway publish out --base $2 --id $3 --key job.key --state state-$1; }
 		plain() { rm -rf out; mkdir out; echo bad >out/$1; slipway publish out --base $2 --key ci.key --state state-$1-$2; }
 		`
+
+func TestAJobThatIsRunAgainAfterARecoveryUndoesNoRevert(t *testing.T) {
 	d := newDisaster(t)
-	d.sh(jobs + "slipway grant publisher ci -o ci.key; named 1 1 saved; plain saved 2; named 2 3 mirrored; plain mirrored 4; plain late 5")
+	d.sh(rerunScripts + "slipway grant publisher ci -o ci.key; named 1 1 saved; plain saved 2; named 2 3 mirrored; plain mirrored 4; plain late 5")
 	d.sh("slipway revert 2; slipway revert 3; slipway backup saved; slipway revert 4; slipway revert 5")
 	d.awaitLatest(d.mirror, 10)
 	d.loseDisk()
@@ -96,9 +98,24 @@ func TestAJobThatIsRunAgainAfterARecoveryUndoesNoRevert(t *testing.T) {
 	d.origin.Nodes[0].Start()
 	d.sh("slipway grant resume ci; slipway revert 6")
 	for _, job := range []string{"3 1000000002 saved", "4 1000000002 mirrored"} {
-		d.wantExit(2, "which was reverted", jobs+"named "+job)
+		d.wantExit(2, "which was reverted", rerunScripts+"named "+job)
 	}
 	for _, job := range []string{"saved", "mirrored", "late"} {
-		d.wantExit(1, "which was reverted", jobs+"plain "+job+" 1000000002")
+		d.wantExit(1, "which was reverted", rerunScripts+"plain "+job+" 1000000002")
 	}
+}
+
+func TestAJobThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) {
+	d := newDisaster(t)
+	for i, step := range []string{"slipway grant publisher ci -o ci.key; named 1 1 job", "slipway revert 2", "plain job 3", "slipway revert 4"} {
+		d.sh(rerunScripts+"%s", step)
+		d.awaitLatest(d.mirror, i+2)
+	}
+	d.loseDisk()
+	d.recover(true, "holds the content of version 5", "--mirror http://"+d.mirror)
+	d.origin.Nodes[0].Start()
+	d.sh("slipway grant resume ci")
+	d.wantExit(2, "would undo the revert", rerunScripts+"named 2 1000000001 job")
+	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 1000000001")
+	d.sh("echo mended >out/job; slipway publish out --base 1000000001 --key ci.key --state mended")
 }

@@ -77,8 +77,11 @@ func (p *publication) second(ctx context.Context, earlier control.Outcome) error
 // it changes a file again which that id's version had changed until it was reverted. Such jobs share only indexes.
 // It returns a [commit.Refusal] if the step from one tree to another does that.
 func (p *publication) refuseRevertedJob(ctx context.Context, before, after object.ID) error {
-	if p.shared == "" || p.AllowUndo || p.Undoes != "" {
+	if p.AllowUndo || p.Undoes != "" {
 		return nil
+	}
+	if p.shared == "" {
+		return p.refuseUnloggedRerun(ctx, before, after)
 	}
 	if err := p.awaitJobsRevert(ctx, before, after); err != nil {
 		return err
@@ -96,7 +99,7 @@ func (p *publication) refuseRevertedJob(ctx context.Context, before, after objec
 				"if you mean that, give a new --id or --allow-undo", p.Name, undone.Version, path)}
 		}
 	}
-	return nil
+	return p.refuseUnloggedRerun(ctx, before, after)
 }
 
 // awaitJobsRevert lets the state reach the tip if that has just changed a path which the step changes too, since it may be a revert of the same job.

@@ -1,6 +1,6 @@
 # A recovery forgets which jobs were reverted
 
-State: fixed, for what a log or backup has
+State: fixed, unless no log or backup has the job and no server has its files
 
 **Found by** a model that read the fix to jobs' ids.
 
@@ -16,4 +16,14 @@ A section of the checkpoint would also cover a recovery from mirrors alone. But 
 
 **Cost.** Up to 2 MB in a backup's list of contents, which each run rewrites.
 
-**What remains.** A revert that came after the last backup [is known by its paths](recovery-forgets-a-jobs-revert-that-only-mirrors-had.md). If the job did too, only a rerun with the same `--id` and the same paths is known again.
+## After the last backup
+
+A revert that came later [is known by its paths](recovery-forgets-a-jobs-revert-that-only-mirrors-had.md). If the job did too, which is the likelier order, nothing says whose it was.
+
+**Fix.** Its rerun is known by what it does. A publish with no `--id`, or under a job's key, is refused if it gives a path just the file that it had before such a revert. A mended file has other bytes, and lands. To refuse every change of those paths was weighed, but one reverted index would stop all its publishers.
+
+**Test.** `TestAJobThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain`
+
+**Cost.** Another key that means to publish those bytes again needs `--allow-undo`. While such a version is retained, each of those publishes is compared with the head once more.
+
+**What remains.** If no server had the version before the revert, or it has expired, nothing has the bytes, and the rerun lands. So does a deletion, which looks like any new one.

@@ -2,7 +2,10 @@ package state
 
 import (
 	"fmt"
+	"slices"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
+	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/control"
 )
 
@@ -23,6 +26,24 @@ func (q *requests) savedDigests() (saved []SavedDigest) {
 		}
 	}
 	return saved
+}
+
+// UnloggedReverts returns those from before the last recovery that are later than any log or backup that it had,
+// and of which the version before is retained.
+func (s *State) UnloggedReverts() []checkpoint.Reverted {
+	if s.Requests.UnloggedBefore == 0 {
+		return nil
+	}
+	var logged uint64
+	for _, r := range s.Requests.Decisions {
+		if r.Name == "" && r.Digest != "" && trust.Epoch(r.madeVersion()) < s.Requests.UnloggedBefore { // which no checkpoint has
+			logged = max(logged, r.madeVersion())
+		}
+	}
+	return slices.DeleteFunc(s.checkpoint.Reverted(), func(r checkpoint.Reverted) bool {
+		_, retained := s.Root(r.Version - 1)
+		return !retained || r.Version <= logged || trust.Epoch(r.Version) >= s.Requests.UnloggedBefore
+	})
 }
 
 // restoreDigests takes in a backup's, whose versions have kept their numbers unless numberOf gives others.
