@@ -15,7 +15,11 @@ import (
 
 // carry sends a watermark by way of the mirror's sources, and returns what the servers on the way know.
 func (w *witnesses) carry(ctx context.Context, ids []string, watermark wire.Watermark) wire.WatermarkReply {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	patience := askTimeout
+	if w.sources.fixed != nil { // one that answers for itself in askTimeout waits nearly as long again for others
+		patience *= 2
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return wire.CarryWatermark(ctx, w.sources.origins(), wire.NewTrip(), ids, watermark)
 }
@@ -36,6 +40,6 @@ func (w *witnesses) keepCarrying(ctx context.Context) {
 
 var _ serve.Carrier = node{}
 
-func (n node) CarryTo(wire.Watermark) (next []*wire.Client, last bool) {
+func (n node) CarryTo() (next []*wire.Client, last bool) {
 	return n.sources.origins(), false
 }

@@ -164,6 +164,50 @@ func TestANodeBehindABalancerVouchesForNoBackup(t *testing.T) {
 	})
 }
 
+func TestTheOriginObjectsThoughTheNodeThatWasToldHasRestarted(t *testing.T) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, origin *testcluster.Cluster) {
+		front := newBalancer(t, origin.Nodes[0].Reader().String())
+		c := withSource(Config{Repo: origin.RepoFile, Data: t.TempDir()}, front.url)
+		origin.Publish(map[string]string{"file": "1"})
+		m := startSite(t, c)
+		m.await(1)
+		m.stop()
+		backup := copyOf(t, c)
+
+		m = startSite(t, moveAway(c, front, origin.Nodes[1].Reader().String()))
+		origin.Publish(map[string]string{"file": string(noise(2, 1<<20))})
+		m.await(2)
+		m.stop()
+		origin.Nodes[1].Stop()
+		origin.Nodes[1].Start()
+
+		front.Store(origin.Nodes[0].Reader().String())
+		backup.DownloadLimit = 1000
+		startSite(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
+func TestAFarSiteWaitsForAnObjectionThatASilentServerHoldsUp(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		silent := newServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(4 * time.Second) }))
+		c := u.config()
+		c.Source = []URL{URL(u.URL), URL(silent.URL)}
+		source := startSite(t, c)
+		far := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(time.Second)
+			proxyTo(source.url).ServeHTTP(w, r)
+		}))
+		c = withSource(u.config(), far.URL)
+		m := startSite(t, c)
+		m.awaitSlowly(u.publish(files{"file": {1}}))
+		time.Sleep(5 * time.Second)
+		m.stop()
+		must(wire.NewClient(u.URL, http.DefaultClient).ReportWatermark(t.Context(), m.witnesses.ids(), retraction))
+		startSite(t, copyOf(t, c)).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
 func TestASiteWhoseSpareSourceIsDownAsksTheOriginThroughTheOther(t *testing.T) {
 	t.Parallel()
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
@@ -189,12 +233,12 @@ func TestWhatIsDatedAheadOfAMirrorsClockIsNoNews(t *testing.T) {
 		stale.await(u.publish(files{"file": {2}}))
 		u.refuse()
 		m = startSite(t, copyOf(t, c))
-		for range 3 {
-			old := trust.Heartbeat{Repository: "test", Version: 2, KeySeq: 1, Time: time.Now().Add(10 * time.Minute)}
-			check(t, stale.board.PostHeartbeat(must(u.online.SignHeartbeat(old))))
-			time.Sleep(time.Minute)
+		for range 3 { // as from several stale sources
+			old := trust.Heartbeat{Repository: "test", Version: 2, KeySeq: 1, Time: time.Now().Add(time.Minute)}
+			check(t, m.board.PostHeartbeat(must(u.online.SignHeartbeat(old))))
+			time.Sleep(2 * time.Second)
 		}
-		time.Sleep(10 * time.Minute)
+		time.Sleep(2 * time.Minute)
 		m.expect("/latest", http.StatusServiceUnavailable, nil)
 	})
 }

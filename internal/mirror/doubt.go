@@ -12,8 +12,8 @@ import (
 	"github.com/harborline/slipway/internal/serve"
 )
 
-// heartbeatSkew is how far ahead of a mirror's clock a heartbeat may be dated, and still count as new.
-const heartbeatSkew = 5 * time.Second
+// heartbeatsApart is a third of the time between the origin's heartbeats.
+const heartbeatsApart = 10 * time.Second
 
 var (
 	errKnowsNoVersion = errors.New("it knows of no version")
@@ -77,17 +77,18 @@ func (m *Mirror) learnBound(ctx context.Context, ask func(context.Context) (uint
 	}
 }
 
-// newsSince gives the origin's newest version, once two heartbeats have come that are dated between some time and their
-// arrival. So any one source that is in touch will do, even if it carries no questions. To a slow clock an old
-// heartbeat may seem new, but hardly two, and then not just as they come.
+// newsSince gives the origin's newest version, once two heartbeats that are dated after some time have come apart, as
+// new ones do. So any one source that is in touch will do, even if it carries no questions. To a slow clock old
+// heartbeats seem new, but stale sources give theirs all at once.
 func (m *Mirror) newsSince(began time.Time) func(context.Context) (uint64, bool) {
-	last, fresh := began, 0
+	last, cameAt, fresh := began, began, 0
 	return func(context.Context) (uint64, bool) {
 		s := m.board.State()
 		if s.Heartbeat.Time.After(last) {
-			if last = s.Heartbeat.Time; time.Until(last) < heartbeatSkew {
+			if time.Since(cameAt) > heartbeatsApart {
 				fresh++
 			}
+			last, cameAt = s.Heartbeat.Time, time.Now()
 		}
 		return max(s.Heartbeat.Version, s.Newest.Version), fresh >= 2
 	}

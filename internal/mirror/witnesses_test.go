@@ -653,8 +653,9 @@ func TestLatestGoesOnWithoutItsPeersWhileEnoughOfTheOriginIsTold(t *testing.T) {
 
 func TestHeartbeatsEndTheDoubtOfAMirrorWhoseSpareSourceIsDown(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
+		const slowBy = 15 * time.Second // the mirror's clock
 		beat := func() {
-			check(t, u.board.PostHeartbeat(must(u.online.SignHeartbeat(trust.Heartbeat{Repository: "test", Version: 1, KeySeq: 1, Time: time.Now()}))))
+			check(t, u.board.PostHeartbeat(must(u.online.SignHeartbeat(trust.Heartbeat{Repository: "test", Version: 1, KeySeq: 1, Time: time.Now().Add(slowBy)}))))
 		}
 		live := start(t, u.config())
 		c := u.config()

@@ -44,7 +44,7 @@ func (h *watermarkHandler) report(w *reply, r *http.Request, _ string) error {
 // a mirror keeps whatever its sources are.
 type Carrier interface {
 	// CarryTo returns the next servers on that way, and whether they are the last.
-	CarryTo(wire.Watermark) (next []*wire.Client, last bool)
+	CarryTo() (next []*wire.Client, last bool)
 }
 
 // carry passes a report on if it asks for that, and returns what is known further on.
@@ -54,7 +54,7 @@ func (h *watermarkHandler) carry(r *http.Request, ids []string, reported wire.Wa
 	if !ok || trip.Hops <= 0 || !h.trips.isNew(trip) {
 		return beyond
 	}
-	next, last := node.CarryTo(reported)
+	next, last := node.CarryTo()
 	if trip.Hops--; last {
 		trip.Hops = 0
 	}

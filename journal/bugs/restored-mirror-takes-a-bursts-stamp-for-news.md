@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A version that was dated after the mirror's start passed for one that was published since. But a stamp rises by a second for each change of a path, so after a burst old versions are dated ahead. One heartbeat counted in the same way, and a slow clock flatters an old one.
 
-**Fix.** No stamp counts. A source [carries a question to the origin](../rebooted-mirrors.md#the-origin-behind-every-source), which answers with a head that a quorum has confirmed, and that needs no clock. For sources that carry nothing, such as 0.8.0's, it takes [two timely heartbeats](slow-clock-vouches-for-a-restored-disk.md).
+**Fix.** No stamp counts. A source [carries a question to the origin](../rebooted-mirrors.md#the-origin-behind-every-source), which answers with a head that a quorum has confirmed, and that needs no clock. For sources that carry nothing, such as 0.8.0's, it takes [two heartbeats that come apart](slow-clock-vouches-for-a-restored-disk.md).
 
 **Test.** `TestWhatIsDatedAheadOfAMirrorsClockIsNoNews` in `internal/mirror`.
 

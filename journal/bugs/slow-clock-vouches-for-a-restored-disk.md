@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The stale source's last heartbeat was dated after the start, by that clock.
 
-**Fix.** The usual way out of that doubt [needs no clock](restored-mirror-takes-a-bursts-stamp-for-news.md) now. Heartbeats remain for sources that carry no questions. It takes two, each dated after the start and at most 5 s ahead when it comes.
+**Fix.** The usual way out of that doubt [needs no clock](restored-mirror-takes-a-bursts-stamp-for-news.md) now. Heartbeats remain for sources that carry no questions. It takes two that are dated after the start, and come at least 10 s after it and after each other.
 
-**Wrong guess.** That two were enough. Two stale sources have two, and a slow clock flatters both. To pass now, both must be just as old as the clock is slow, to within the time since the boot.
+**Wrong guess.** That two were enough. Two stale sources have two, and a slow clock flatters both. We then refused any that was dated ahead, which [left a slow clock no way out](slow-clock-and-a-dead-spare-blank-latest-behind-an-old-source.md).
 
 **Test.** `TestWhatIsDatedAheadOfAMirrorsClockIsNoNews` in `internal/mirror`.

@@ -99,8 +99,10 @@ func ParseTrip(query url.Values) Trip {
 }
 
 // CarryWatermark reports to some servers at once, each of which passes that on to its own sources.
-// It merges the replies that come before ctx ends.
+// It merges the replies that come before ctx ends, or until one has the origin's word, since that node has asked the others.
 func CarryWatermark(ctx context.Context, to []*Client, trip Trip, ids []string, w Watermark) (merged WatermarkReply) {
+	ctx, enough := context.WithCancel(ctx)
+	defer enough()
 	replies := make(chan WatermarkReply, len(to))
 	for _, c := range to {
 		go func() {
@@ -110,7 +112,9 @@ func CarryWatermark(ctx context.Context, to []*Client, trip Trip, ids []string, 
 		}()
 	}
 	for range to {
-		merged = merged.Merge(<-replies)
+		if merged = merged.Merge(<-replies); merged.Head > 0 {
+			break
+		}
 	}
 	return merged
 }
