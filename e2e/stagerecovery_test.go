@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
+)
 
 func TestABackupFromBeforeAnEarlierRecoveryGivesItsStages(t *testing.T) {
 	d := newDisaster(t)
@@ -118,4 +122,15 @@ func TestAJobThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) 
 	d.wantExit(2, "would undo the revert", rerunScripts+"named 2 1000000001 job")
 	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 1000000001")
 	d.sh("echo mended >out/job; slipway publish out --base 1000000001 --key ci.key --state mended")
+}
+
+func TestKnownADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) {
+	d := newDisaster(t)
+	d.sh("mkdir out; echo old >out/old; slipway publish out --base 1; slipway publish --delete old --base 2; slipway revert 3")
+	d.awaitLatest(d.mirror, 4)
+	d.loseDisk()
+	d.recover(true, "holds the content of version 4", "--mirror http://"+d.mirror)
+	d.origin.Nodes[0].Start()
+	rerun := d.sh("slipway publish --delete old --base 1000000001 --state other >&2 || echo refused")
+	testbug.Known(t, "recovery-forgets-which-jobs-were-reverted", unless(rerun, "refused"))
 }

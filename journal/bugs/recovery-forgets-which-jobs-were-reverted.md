@@ -26,4 +26,4 @@ A revert that came later [is known by its paths](recovery-forgets-a-jobs-revert-
 
 **Cost.** Another key that means to publish those bytes again needs `--allow-undo`. While such a version is retained, each of those publishes is compared with the head once more.
 
-**What remains.** If no server had the version before the revert, or it has expired, nothing has the bytes, and the rerun lands. So does a deletion, which looks like any new one.
+**What remains.** If no server had the version before the revert, or it has expired, nothing has the bytes, and the rerun lands. So does a deletion, which looks like any new one. `TestKnownADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain` shows that.
