@@ -146,8 +146,11 @@ func BenchmarkLife(b *testing.B) {
 	b.ReportMetric(heapMiB(), "heap-MiB")
 
 	began := time.Now()
-	s.takeDownLastFile(b)
+	order := s.takeDownLastFile(b)
 	b.ReportMetric(time.Since(began).Seconds(), "erase-s")
+	began = time.Now()
+	s.restoreLastFile(b, order)
+	b.ReportMetric(time.Since(began).Seconds(), "restore-s")
 	began = time.Now()
 	s.distrustCounts()
 	check(b, s.recount(ctx))
@@ -303,8 +306,17 @@ func (s *bench) addFiles(b *testing.B, first, count int) {
 	check(b, errors.Join(w.Flush(), s.Commit(rootOf(b, s.version, s.tree))))
 }
 
-func (s *bench) takeDownLastFile(b *testing.B) {
+func (s *bench) takeDownLastFile(b *testing.B) trust.Order {
 	banned := object.Sum(content(make([]byte, *benchBytes), *benchFiles-1, 0))
-	check(b, s.Withdraw([]trust.Order{{File: banned, Stamp: int64(s.version), Objects: []object.ID{banned}}}))
+	order := trust.Order{File: banned, Stamp: int64(s.version), Objects: []object.ID{banned}}
+	check(b, s.Withdraw([]trust.Order{order}))
 	check(b, s.Erase(ctx))
+	return order
+}
+
+func (s *bench) restoreLastFile(b *testing.B, order trust.Order) {
+	order.Lifted = true
+	check(b, s.Withdraw([]trust.Order{order.AsRestored()}))
+	check(b, s.Put(object.New(content(make([]byte, *benchBytes), *benchFiles-1, 0))))
+	check(b, s.Restore(order.File))
 }

@@ -41,6 +41,7 @@ type entryTable struct {
 	undercounted   bool               // and a count may be too low
 	overcounted    map[object.ID]int  // the changes to each withdrawal that no partial recount has covered
 	partialRecount *partialRecount    // nil unless one is under way
+	restoration    *restoration       // likewise
 	unrecounted    map[object.ID]bool // the sealed nodes that a partial recount couldn't read
 	// aboveWithheld are the sealed nodes above an entry that counts a file against an order in force,
 	// as in a publish that the order overtook. No lease keeps them.

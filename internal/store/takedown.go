@@ -61,24 +61,6 @@ func (er *eraser) Withdraw(orders []trust.Order) error {
 	return er.replaceWithdrawals(next)
 }
 
-// WantedBack returns the restored files that the store has yet to be given.
-func (t *entryTable) WantedBack() takedown.Set { return t.withdrawals().Wanted() }
-
-// Restore gives one of those files back to its old entries. The caller has put all its objects, under a lease.
-// Writers wait for a recount.
-func (er *eraser) Restore(file object.ID) error {
-	er.withdrawing.Lock()
-	defer er.withdrawing.Unlock()
-	back, wanted := er.entries.WantedBack()[file]
-	if !wanted {
-		return nil
-	}
-	next := maps.Clone(er.entries.withdrawals())
-	back.Through = takedown.None
-	next[file] = back
-	return er.replaceWithdrawals(next, back.Objects(file)...)
-}
-
 // HoldsAll reports whether the store has a node and all beneath it, even while a recount has taken the seals away.
 func (er *eraser) HoldsAll(node manifest.Ref) bool {
 	return er.entries.Sealed(node.ID) || er.checkHolds([]manifest.Ref{node}) == nil
@@ -101,10 +83,6 @@ func (er *eraser) replaceWithdrawals(next takedown.Set, needed ...manifest.Ref) 
 	if maps.EqualFunc(er.entries.withdrawals(), next, takedown.File.Equal) {
 		return nil
 	}
-	encoded, err := json.Marshal(next)
-	if err != nil {
-		return err
-	}
 	restores := next.Restores(er.entries.withdrawals())
 	gate := er.gate.changes.RLocker()
 	if restores {
@@ -118,7 +96,7 @@ func (er *eraser) replaceWithdrawals(next takedown.Set, needed ...manifest.Ref) 
 	if err := er.checkHolds(needed); err != nil { // only now, since an erasure heeds no lease
 		return err
 	}
-	if err := er.space.writeCatalog(er.catalog.Set, withdrawalsKey, encoded); err != nil {
+	if err := er.saveWithdrawals(next); err != nil {
 		return err
 	}
 	er.entries.mu.Lock()
@@ -129,6 +107,14 @@ func (er *eraser) replaceWithdrawals(next takedown.Set, needed ...manifest.Ref) 
 		return er.counter.recountIfNeeded(context.Background())
 	}
 	return nil
+}
+
+func (er *eraser) saveWithdrawals(next takedown.Set) error {
+	encoded, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	return er.space.writeCatalog(er.catalog.Set, withdrawalsKey, encoded)
 }
 
 // setWithdrawals puts a set into force, and notes the work that it brings. The caller holds mu.
@@ -144,6 +130,11 @@ func (er *eraser) setWithdrawals(next takedown.Set) {
 			er.entries.overcounted[file]++
 		}
 	}
+	er.enforce(next)
+}
+
+// enforce has all later seals and reads go by a set. The caller holds mu.
+func (er *eraser) enforce(next takedown.Set) {
 	er.reader.forgetBases(next) // first, so that whoever sees the new set compares under it
 	er.entries.withdrawn.Store(&next)
 	er.entries.remnants.invalidate()

@@ -49,6 +49,9 @@ func (c *partialRecount) addContent(file object.ID, ref manifest.Ref) {
 
 // observe takes note of a sealed node. The caller holds mu.
 func (t *entryTable) observe(id object.ID, node *manifest.Node) {
+	if t.restoration != nil {
+		t.restoration.observe(id, node)
+	}
 	withdrawn := t.withdrawals()
 	c := t.partialRecount
 	if c == nil && len(withdrawn) == 0 {
