@@ -108,7 +108,7 @@ func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entri
 			stagings = append(stagings, *e.Staging)
 		}
 	}
-	last := entries[len(entries)-1].index
+	last := entries[len(entries)-1]
 	trees := publishes.Trees()
 	if len(trees) == 0 {
 		return r.fetchStagings(ctx, from, stagings, state.Command{}, last)
@@ -126,7 +126,7 @@ func (r *replica) fetchChanges(ctx context.Context, from consensus.Member, entri
 	if len(entries) == 1 { // any more have waited already
 		r.inbox.AwaitTree(ctx, time.Second, trees[len(trees)-1])
 	}
-	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), entries[len(entries)-1])
+	err := r.fetchPublished(ctx, from, trees, publishes.TakedownsSeen(), last)
 	r.noteFetch(err, uploads...)
 	if err != nil {
 		return err
@@ -259,7 +259,7 @@ func (r *replica) FetchSnapshot(ctx context.Context, from consensus.Member, inde
 	})
 	fetching.Go(func() error {
 		defer r.leases.UseOnce()()
-		if err := r.fetchStages(ctx, restored.Stages().Trees(), index, treesOf(r.lackingOf(restored.Roots()))...); err != nil {
+		if err := r.fetchStages(ctx, restored.Stages().Trees(), index, true, treesOf(r.lackingOf(restored.Roots()))...); err != nil {
 			return err
 		}
 		return r.fetchVersions(ctx, restored.Roots(), index)

@@ -19,7 +19,7 @@ import (
 // A node takes a version only once it is whole. But if a committed version has lost an object everywhere, no node could
 // then join, or replace its disk. So it takes what there is, and goes on as if it had lost that object itself: it keeps
 // the version without offering it, and keeps asking for the rest. It can't build on such a head, so that must be whole.
-// The audit log is taken in the same way.
+// The audit log and stages are taken in the same way.
 
 const (
 	// lostAfter is how long a version must have been beyond fetching. One that has merely expired gives way to a snapshot sooner.
@@ -56,7 +56,7 @@ func (l *lostObjects) note(ids []object.ID) (lost bool) {
 	return lost
 }
 
-// fetchNamed fetches a version's or the record's tree that the log names.
+// fetchNamed fetches a tree that the log names.
 func (r *replica) fetchNamed(ctx context.Context, tree object.ID, committed bool) error {
 	err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
 	if replication.Refusals(err) > 0 && committed {

@@ -177,7 +177,78 @@ func TestANodeThatDidWithoutAnObjectRestartsBesideADeadNode(t *testing.T) {
 	})
 }
 
-func TestKnownANodeWithNewDamageRestartsBesideADeadNode(t *testing.T) {
+func TestNodesJoinPastADamagedStage(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client, lost := c.Client(c.AdminKey), noise(1, 1000)
+		c.Publish(files{"f": "one"})
+		damaged := stageFiles(t, client, "damaged", files{"a/lost": lost, "a/kept": "kept"})
+		sound := stageFiles(t, client, "sound", files{"g": "staged"})
+		first := c.Nodes[0]
+		rot(t, first, lost)
+		added := []*testcluster.Node{c.AddMember(), c.AddMember()}
+		time.Sleep(time.Minute)
+		first.Stop()
+		added[0].Stop()
+		added[0].Start()
+
+		client = c.Client(c.AdminKey)
+		landed, err := landStage(t, client, sound)
+		check(t, err)
+		wantFiles(t, added[0], landed.Version, files{"f": "one", "g": "staged"})
+		if _, err := landStage(t, client, damaged); err == nil {
+			t.Fatal("a stage landed without one of its files")
+		}
+		landed, err = landStage(t, client, stageFiles(t, client, "damaged", files{"again": lost}))
+		check(t, err)
+		wantFiles(t, added[1], landed.Version, files{"a/lost": lost, "a/kept": "kept"})
+	})
+}
+
+func TestKnownANodeJoinsPastADamagedHead(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		lost := noise(1, 1000)
+		c.Publish(files{"f": "one"})
+		c.Publish(files{"g": lost})
+		rot(t, c.Nodes[0], lost)
+		added := c.AddMember()
+		time.Sleep(time.Minute)
+		var fault error
+		if status, _ := get(added.URL + "/v/1/f"); status != http.StatusOK {
+			fault = fmt.Errorf("the new node answers %d", status)
+		}
+		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
+	})
+}
+
+func TestAnAdditionToADamagedStageHoldsUpNoPublish(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client, lost := c.Client(c.AdminKey), noise(1, 1000)
+		c.Publish(files{"f": "one"})
+		stageFiles(t, client, "damaged", files{"a/lost": lost})
+		rot(t, c.Nodes[0], lost)
+		added := c.AddMember()
+		time.Sleep(time.Minute)
+		failed := make(chan error)
+		go func() {
+			_, err := change{Request: request{Stage: "damaged"}, Files: files{"b/more": "more"}}.Send(t.Context(), client)
+			failed <- err
+		}()
+		for i := range 5 {
+			time.Sleep(time.Second)
+			began, want := time.Now(), files{"f": fmt.Sprint(i)}
+			version := c.Publish(want)
+			if took := time.Since(began); took > time.Second {
+				t.Errorf("a publish took %v", took)
+			}
+			wantFiles(t, added, version, want)
+		}
+		if err := <-failed; err == nil {
+			t.Error("a revision was acknowledged that the new node lacks")
+		}
+	})
+}
+
+func TestANodeWithNewDamageRestartsBesideADeadNode(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		lost := noise(1, 1000)
 		c.Publish(files{"f": lost})
@@ -194,8 +265,14 @@ func TestKnownANodeWithNewDamageRestartsBesideADeadNode(t *testing.T) {
 			restarted.Stop()
 			restarted.Start()
 			time.Sleep(10 * time.Second)
-			get(restarted.URL + "/v/1/f")
+			if status, _ := get(restarted.URL + "/v/1/f"); status != http.StatusServiceUnavailable {
+				t.Errorf("the rotten file gives %d", status)
+			}
 		}
-		testbug.Known(t, "restart-stalls-past-a-lost-object", overwrite(t, c.Client(c.AdminKey), files{"g": "new"}))
+		check(t, overwrite(t, c.Client(c.AdminKey), files{"g": "new"}))
+
+		c.Nodes[0].Start() // with the last copy
+		time.Sleep(2 * time.Minute)
+		wantFiles(t, restarted, 1, files{"f": lost})
 	})
 }

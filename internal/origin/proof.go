@@ -38,8 +38,11 @@ func (r *replica) FetchRetained(ctx context.Context, peers []consensus.Member) e
 			return err
 		}
 	}
-	if err := r.fetchStages(ctx, r.stages().Trees(), 0); mayYetCome(err, len(peers)) {
-		return err
+	for _, tree := range r.stages().Trees() {
+		taken := slices.Contains(r.store.Refs(refs.Stage), refs.Hashed(refs.Stage, tree))
+		if err := r.fetchStages(ctx, []object.ID{tree}, 0, false); mayYetCome(err, len(peers)) && (!taken || r.mustAwait(err, len(peers))) {
+			return err
+		}
 	}
 	// The trees have refs, so a full disk loses nothing. It must not keep the node
 	// from counting, since only the log can expire versions and make room.
@@ -113,10 +116,16 @@ func (r *replica) repairRefs(ctx context.Context, peers []consensus.Member) erro
 			return fmt.Errorf("fetch %s again: %w", ref, err)
 		}
 	}
-	if err := transfer.RepairAll(ctx, r.store, pool, r.log); r.mustAwait(err, len(peers)) {
+	if err := transfer.RepairAll(ctx, r.store, pool, r.log); r.mustAwait(err, len(peers)) && !r.mayRepairLater(err, len(peers)) {
 		return fmt.Errorf("replace damaged objects: %w", err)
 	}
 	return nil
+}
+
+// mayRepairLater reports whether the store has only bytes that have rotted in place, and the peers that lack them too
+// make a majority with this node. Such rot is no sign of an old disk, and stops no node that finds it while it runs.
+func (r *replica) mayRepairLater(err error, peers int) bool {
+	return len(r.store.IncompleteRefs()) == 0 && 2*replication.Refusals(err) >= peers
 }
 
 // FetchLogged makes the trees of an entry whole, which is in the log but may not be committed.

@@ -98,7 +98,7 @@ func (r *replica) discloseSpreading() {
 }
 
 // fetchStagings is [replica.FetchEntries] for groups of publishes to stages. The other publishes share their round trips.
-func (r *replica) fetchStagings(ctx context.Context, leader consensus.Member, groups []state.Staging, others state.Command, until uint64) error {
+func (r *replica) fetchStagings(ctx context.Context, leader consensus.Member, groups []state.Staging, others state.Command, last loggedCommand) error {
 	if len(groups) == 0 {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (r *replica) fetchStagings(ctx context.Context, leader consensus.Member, gr
 	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
 		return err
 	}
-	if err := r.fetchStages(ctx, trees, until, others.Trees()...); err != nil {
+	if err := r.fetchStages(ctx, trees, last.index, last.committed, others.Trees()...); err != nil {
 		return err
 	}
 	for _, group := range groups {
@@ -125,7 +125,7 @@ func (r *replica) fetchStagings(ctx context.Context, leader consensus.Member, gr
 // fetchStages makes stages' trees whole, and keeps them until a log index. What
 // has arrived is kept for the next try, by when a stage may have grown. It makes
 // a start on the trees that the caller will fetch next, under the caller's lease.
-func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint64, next ...object.ID) error {
+func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint64, committed bool, next ...object.ID) error {
 	if len(trees) == 0 {
 		return nil
 	}
@@ -136,7 +136,7 @@ func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint
 		r.gatherLatest(ctx, slices.Concat(next, lacking))
 	}
 	for _, tree := range trees {
-		err := r.fetcher.Tree(ctx, tree, r.peers.Pool)
+		err := r.fetchNamed(ctx, tree, committed)
 		if err == nil {
 			err = r.stageRefs.KeepUntil(until, tree)
 		}

@@ -1,6 +1,6 @@
 # An object that is lost everywhere keeps new nodes out
 
-State: partly fixed (not for the head or a stage)
+State: partly fixed (not for the head)
 
 **Found by** a model that tested 0.6.0.
 
@@ -17,10 +17,23 @@ The permanent record is now taken as a version is. We had feared that such a nod
 Later acts then stay in the state, which grows, and a version with over 128 KiB of paths loses them, until `recover`. That remains.
 On real programs the same damage also kept a one-node origin from ever starting again, once `verify` had found it. It now starts.
 
-**Test.** `TestNodesJoinPastAnObjectThatNobodyHas`, whose simpler form was an expected failure; the case. `TestANodeJoinsPastADamagedRecord`, seen to fail without its fix. `TestKnownANodeJoinsPastADamagedStage` and `TestKnownADamagedRecordTakesNewSegments` show the rest.
+**Test.** `TestNodesJoinPastAnObjectThatNobodyHas`, whose simpler form was an expected failure; the case. `TestANodeJoinsPastADamagedRecord`, seen to fail without its fix. Two expected failures showed the stage and the record's next segments.
 
 **Cost.** None.
 
 ## In 0.8.0
 
 A damaged record is closed as a volume, and [goes on in a new tree](../record-with-the-version.md#a-damaged-record). `TestADamagedRecordTakesNewSegments` was an expected failure.
+
+## In 0.9.0
+
+A stage's tree is taken with its hole too, once its entry is committed. We had feared that the stage's later entries would block the log, since the new node can't take them.
+But a leader with a damaged object proposes nothing until a quorum holds the tree. So only that addition fails, and only where the new node is needed for a majority. Staging the lost file again mends every node.
+
+By reading, a start also stopped checking the stages at the first that was beyond repair. It now checks each.
+
+`TestNodesJoinPastADamagedStage` replaces the expected failure, and was seen to fail without the fix. It goes on to restart a new node beside a dead one, and to land both stages.
+`TestAnAdditionToADamagedStageHoldsUpNoPublish` checks the fear.
+
+**The head remains.** A node with a hole there could acknowledge no later version that keeps the file. So it would stop all publishing whenever a majority needed it, where now only the joining waits.
+`TestKnownANodeJoinsPastADamagedHead` shows it.
