@@ -99,3 +99,32 @@ func TestASmallPublishDoesNotBlockTheLogAsADiskFills(t *testing.T) {
 		check(t, c.Admin.Revoke(t.Context(), "thief"))
 	})
 }
+
+func TestAPowerCutBesideAFullNodeNeedsNoCommand(t *testing.T) {
+	for name, vouched := range map[string]bool{"alone": false, "with vouches": true} {
+		t.Run(name, func(t *testing.T) {
+			onDisks(t, 3, func(t *testing.T, c *cluster) {
+				c.Publish(files{"f": "one"})
+				stuck := stuckFollower(c)
+				c.Publish(files{"f": "two"})
+				for _, n := range c.Nodes {
+					n.Stop()
+				}
+				time.Sleep(80 * time.Second)
+				for _, n := range c.Nodes {
+					n.Start()
+				}
+				time.Sleep(30 * time.Second)
+				for _, n := range otherNodes(c, stuck) {
+					if vouched {
+						check(t, c.Admin.Vouch(t.Context(), n.Address))
+					}
+				}
+				version := c.Publish(files{"g": "three"})
+				for _, n := range otherNodes(c, stuck) {
+					wantFiles(t, n, version, files{"f": "two", "g": "three"})
+				}
+			})
+		})
+	}
+}

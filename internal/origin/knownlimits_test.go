@@ -153,22 +153,6 @@ func stampError(t *testing.T, c *cluster) time.Duration {
 	return time.Until(time.Unix(head.Stamp, 0))
 }
 
-func TestKnownANodeJoinsPastADamagedStage(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		c.Publish(files{"f": "one"})
-		lost := noise(1, 1000)
-		stageFiles(t, c.Client(c.AdminKey), "s", files{"g": lost})
-		rot(t, c.Nodes[0], lost)
-		added := c.AddMember()
-		time.Sleep(time.Minute)
-		var fault error
-		if status, _ := get(added.URL + "/v/1/f"); status != http.StatusOK {
-			fault = fmt.Errorf("the new node answers %d", status)
-		}
-		testbug.Known(t, "lost-object-keeps-new-nodes-out", fault)
-	})
-}
-
 func TestKnownNodesThatHearLateOfARecoveryServeNoFailedPublish(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Nodes[0].AwaitVersion(c.Publish(files{"f": "first"}))
@@ -186,27 +170,5 @@ func TestKnownNodesThatHearLateOfARecoveryServeNoFailedPublish(t *testing.T) {
 		}
 		wantError(t, err, fail.ErrUnknownOutcome)
 		testbug.Known(t, "022-left-behind-nodes", fault)
-	})
-}
-
-func TestKnownAPowerCutBesideAFullNodeNeedsNoCommand(t *testing.T) {
-	onDisks(t, 3, func(t *testing.T, c *cluster) {
-		c.Publish(files{"f": "one"})
-		stuck := stuckFollower(c)
-		c.Publish(files{"f": "two"})
-		for _, n := range c.Nodes {
-			n.Stop()
-		}
-		time.Sleep(80 * time.Second)
-		for _, n := range c.Nodes {
-			n.Start()
-		}
-		client := c.Client(c.AdminKey)
-		_, fault := change{Files: files{"g": "three"}}.Send(t.Context(), client)
-		for _, n := range otherNodes(c, stuck) {
-			check(t, client.Vouch(t.Context(), n.Address))
-		}
-		c.Publish(files{"h": "four"})
-		testbug.Known(t, "power-cut-beside-a-full-node", fault)
 	})
 }

@@ -1,6 +1,6 @@
 # A power cut beside a full node stops publishing
 
-State: open
+State: fixed
 
 **Found by** a model, by reading; another reproduced it on simulated nodes.
 
@@ -8,11 +8,11 @@ State: open
 
 **Cause.** With no proven majority, the entries that prove the nodes need every voter, and the full one can't store what comes before them. So it counts as a dead node does.
 
-**Fix.** None stands; see the attempt below. An election in which every voter took part already shows that the leader has all that was committed. So the boots that voted in it could count as a majority for that term. That changes the restart rule and the simulator's check of quorums, where a mistake loses publishes, and it needs a second reader.
+**Fix.** See [the second attempt](#the-second-attempt). An election in which every voter took part already shows that the leader has all that was committed. So the boots that voted in it could count as a majority for that term.
 
-**Test.** `TestKnownAPowerCutBesideAFullNodeNeedsNoCommand`, which also checks that the vouches work.
+**Test.** `TestAPowerCutBesideAFullNodeNeedsNoCommand`, with vouches and without, and `unanimous_test.go` in the simulator.
 
-**Cost.** None.
+**Cost.** Publishing resumes 75 s after the election. A vouch after a reboot waits as long.
 
 ## An attempt that was undone
 
@@ -21,4 +21,17 @@ Commit a8e656b4 had a boot trust its log 75 s after it had voted in an election 
 But a model that tested it found a wrong answer, in two runs of three on real nodes. Such a node has every committed entry, but may not know that they are committed. So it gave no version until it had applied them, and it kept that rule only in memory.
 On a rolled-back disk, a quick restart found a good mark, and `/latest` was below what the node had given before. The simulator doesn't check what a proven node shows its readers.
 
-A stall that a vouch ends is the lesser harm, so the commit was reverted. Left to try: the same, with that index kept in the mark, and with that check in the simulator.
+A stall that a vouch ends is the lesser harm, so the commit was reverted.
+
+## The second attempt
+
+The election now lets a boot count in quorums, and nothing more. It writes no mark and answers no reader. Such a majority commits the entries that name its boots, and those prove the nodes in the ordinary way.
+So nothing has to outlast a restart: a node that crashes in between starts unproven. We had planned to keep the first attempt's index in the mark, which this makes needless.
+
+The simulator now checks that no node shows its readers less than it has before. Each of these was removed in turn, and a test failed: the election's effect, the wait for an entry of its term, and the silence.
+
+That check also found [an older hole](fitting-mark-shows-one-version-less.md). It leaves out a node that returns to a machine where its mark is still good, which answers until a peer objects, as before.
+
+SIMRESULTS
+
+A node whose folder is a copy, or whose mark speaks against its disk, gets nothing from the election. Nor does any node if the leader was proven already.

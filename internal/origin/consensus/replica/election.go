@@ -210,6 +210,7 @@ func (r *Replica) considerCandidate(m *pb.Message) {
 	}
 	r.step(m)
 	r.noteContact(m)
+	r.noteVote(m)
 }
 
 func candidateEnd(m *pb.Message) LogEnd { return LogEnd{Term: m.GetLogTerm(), Index: m.GetIndex()} }

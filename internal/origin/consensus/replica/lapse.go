@@ -48,6 +48,7 @@ func (r *Replica) lapse() bool {
 	p.lineage = lineageOf(r.boot)
 	p.taint.Altered = p.taint.Altered || p.superseded
 	p.logCurrent, p.marked, p.superseded, p.trusted, p.founding = false, false, false, false, false
+	p.mandate, r.election.ballots = mandate{}, nil
 	for _, other := range r.peers {
 		other.clock = peerClock{}
 	}

@@ -19,6 +19,7 @@ func (n *node) moveAway() (moveBack func()) {
 	return func() {
 		n.rollBack(disk)
 		n.mark, n.stoppedAt, n.moved = mark, stoppedAt, moved
+		n.shown = 0 // that mark stands until a peer objects
 	}
 }
 

@@ -19,6 +19,8 @@ type Mark struct {
 	// Failed is the To of the first write to fail since the disk was at From. An append whose
 	// sync failed leaves the file there. Nothing past From has been promised to anybody.
 	Failed Position `json:"failed,omitzero"`
+	// Shown is how far the node may have applied its log. A disk at the same position may know of fewer commits.
+	Shown uint64 `json:"shown,omitempty"`
 	// Lineage is that of the boot that wrote the mark.
 	Lineage Lineage `json:"lineage"`
 	// Void is set when a start finds that the log doesn't match, or that the mark has lapsed or
@@ -29,9 +31,10 @@ type Mark struct {
 // Evidence is what a start can tell about its disk without asking anyone.
 // The zero value says nothing, as after a reboot.
 type Evidence struct {
-	// Marked says that the disk matches a valid mark, and Lineage is that mark's.
+	// Marked says that the disk matches a valid mark, and Lineage and Shown are that mark's.
 	Marked  bool
 	Lineage Lineage
+	Shown   uint64
 	// Copied says that the folder is a copy of the node's, and so may be a backup. The host
 	// says so at every start, until a [Write] that is Marked.
 	Copied bool
@@ -76,7 +79,7 @@ func (m Mark) Check(disk Image) (evidence Evidence, keep Mark) {
 		return Evidence{}, m
 	}
 	if same {
-		return Evidence{Marked: true, Lineage: m.Lineage}, m
+		return Evidence{Marked: true, Lineage: m.Lineage, Shown: m.Shown}, m
 	}
 
 	// A write may shorten the log, so only the lesser of the two ends is certain.

@@ -35,8 +35,12 @@ type proof struct {
 	copied, moved, trusted bool
 	// founding is the admin's word: see vouch.go.
 	founding bool
+	// mandate can stand in for the first condition, but only in quorums: see unanimous.go.
+	mandate mandate
 	// silentUntil is the index to apply before answering readers: see [Replica.heedSuperseded].
 	silentUntil uint64
+	// shown is another such index: see [Mark.Shown].
+	shown uint64
 
 	// logCurrent is the first condition.
 	logCurrent bool
@@ -58,7 +62,7 @@ type proof struct {
 func newProof(disk Image, evidence Evidence, boot uint64) proof {
 	p := proof{
 		lineage: lineageOf(boot), logCurrent: evidence.Marked, marked: evidence.Marked,
-		copied: evidence.Copied, moved: evidence.Moved, trusted: evidence.Trusted,
+		copied: evidence.Copied, moved: evidence.Moved, trusted: evidence.Trusted, shown: evidence.Shown,
 	}
 	if !evidence.Marked || disk.Taint.Forked {
 		p.taint = evidence.and(disk.Taint).and(Taint{Altered: disk.Position().LastIndex == 0})
@@ -73,7 +77,12 @@ func newProof(disk Image, evidence Evidence, boot uint64) proof {
 
 func (r *Replica) proven() bool {
 	p := &r.proof
-	return p.logCurrent && p.marked && p.storeWhole && !p.superseded && !p.taint.Forked
+	return ((p.logCurrent && p.marked) || p.mandate.granted) && p.storeWhole && !p.superseded && !p.taint.Forked
+}
+
+// mayAnswer reports whether readers may be shown the applied state.
+func (r *Replica) mayAnswer() bool {
+	return r.proven() && r.proof.marked && r.machine.applied >= r.proof.shown && !r.toldSuperseded()
 }
 
 // trustLog records that the log is current, and has the mark say so.
@@ -108,7 +117,7 @@ func (r *Replica) runProof() {
 	switch {
 	case len(p.unchecked) > 0:
 		r.checkLoggedEntry()
-	case p.logCurrent:
+	case p.logCurrent, p.mandate.granted:
 		r.checkRetained()
 	}
 }

@@ -364,3 +364,26 @@ func TestAnUnprovenNodeLetsAProvenMajorityElectOneOfTheirOwn(t *testing.T) {
 		}
 	})
 }
+
+func TestADiskThatFitsItsMarkButKnowsOfFewerCommitsDoesNotAnswer(t *testing.T) {
+	run(t, 3, false, func(w *world) {
+		n := w.found()[2]
+		w.commit(second)
+		w.wait(second)
+		n.stop()
+		earlier := n.backups[0]
+		earlier.disk.Commit--
+		n.rollBack(earlier)
+		w.intercept = func(to uint64, _ Envelope) bool { return to == n.ID }
+		for range 2 {
+			n.crash()
+			n.start()
+			w.await(5*second, "it to count", n.replica.proven)
+			if n.replica.Status().Proven {
+				violated("it answers")
+			}
+		}
+		w.intercept = nil
+		w.await(5*second, "it to answer", n.replica.mayAnswer)
+	})
+}

@@ -150,6 +150,7 @@ func (r *Replica) Tick() {
 		r.tickElection()
 	}
 	r.drain()
+	r.tickMandate()
 	r.greetPeers()
 	r.advance()
 }

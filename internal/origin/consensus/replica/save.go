@@ -17,6 +17,7 @@ type Write struct {
 	Marked   bool
 	From, To Position // the disk's, before and after
 	failed   Position
+	shown    uint64 // before the write
 	lineage  Lineage
 }
 
@@ -25,12 +26,13 @@ func (w Write) MarkBefore() Mark {
 	mark := w.MarkAfter()
 	mark.From = w.From
 	mark.Failed = w.failed
+	mark.Shown = w.shown
 	return mark
 }
 
 // MarkAfter returns the mark of a disk that has taken the write.
 func (w Write) MarkAfter() Mark {
-	return Mark{From: w.To, To: w.To, Lineage: w.lineage}
+	return Mark{From: w.To, To: w.To, Shown: max(w.shown, w.Commit), Lineage: w.lineage}
 }
 
 // disk tracks what has yet to be saved. All that gathers during one write goes
@@ -155,6 +157,7 @@ func (r *Replica) nextWrite() Write {
 	w := Write{
 		Image:   Image{HardState: r.hard, Taint: r.proof.taint.and(Taint{Altered: r.proof.superseded})},
 		failed:  r.disk.failed,
+		shown:   max(r.proof.shown, r.disk.commit),
 		lineage: r.proof.lineage,
 		Whole:   r.disk.rewrite,
 		Marked:  r.proof.marked || r.proof.logCurrent,

@@ -103,6 +103,12 @@ func (n *node) check(membersBefore []member) {
 			violated("lost: node %d leads term %d without committed entry %d", n.ID, r.hard.Term, n.newestCommit)
 		}
 	}
+	if r.mayAnswer() && r.machine.applied >= r.replayGoal && !n.stock {
+		if r.machine.applied < n.shown {
+			violated("node %d shows readers entry %d after entry %d", n.ID, r.machine.applied, n.shown)
+		}
+		n.shown = r.machine.applied
+	}
 	if r.proven() && !r.Replaying() && r.machine.err == nil && !n.stock {
 		if n.rolledBack {
 			for _, data := range r.Unapplied() {

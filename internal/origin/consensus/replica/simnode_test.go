@@ -37,6 +37,7 @@ type node struct {
 	rolledBack           bool   // and not yet proven again
 	owedProof            bool   // it was proven when it stopped, and has lost nothing
 	everHeld, heldProven uint64 // the highest index in any boot, and while proven
+	shown                uint64 // the highest index that readers could see, in any boot
 	fetches              int
 }
 
@@ -146,7 +147,7 @@ func (n *node) crash() {
 		return
 	}
 	n.logf("crash %d", n.ID)
-	n.owedProof = n.replica.proven() && n.replica.disk.err == nil && n.mark != nil
+	n.owedProof = n.replica.proven() && n.replica.proof.marked && n.replica.disk.err == nil && n.mark != nil
 	if n.writing != nil && n.chance(0.5) {
 		n.write(*n.writing)
 	}
