@@ -130,6 +130,8 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		return err
 	}
 
+	started := answerWhileStarting(host.Public)
+	defer started()
 	health := disk.New(host.FS, host.Dir)
 	objects, err := openStore(host.Dir, health.FS(), host.Logger)
 	if err != nil {
@@ -157,7 +159,8 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 	defer n.background.Wait()
 	n.leadership.returner.toOldNodes, n.leadership.returner.ownKey = toOldNodes, key.Key
 
-	group.Go(func() error { return serve.Run(ctx, host.Public, n.public) })
+	public := started()
+	group.Go(func() error { return serve.Run(ctx, public, n.public) })
 	group.Go(func() error { return n.serveControl(ctx, host.Control, asServer) })
 	group.Go(func() error { return objects.Maintain(ctx) })
 	group.Go(func() error { return r.board.Run(ctx) })
