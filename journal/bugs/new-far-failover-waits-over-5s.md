@@ -93,3 +93,20 @@ Now a mirror that has been outwaited by a second for a root is asked last for th
 No publish can commit until the follower has every entry before it, so the wait grows with what that has missed. `TestKnownAPublishWaitsUnderFiveSecondsForAFarFollowerThatMissedManyFiles` shows it with 14,400 files: about 6.5 s.
 
 **Cost.** A node that is behind makes 64 handshakes with each of up to two others during an election. A far catch-up of over 2 MB spends a round trip on asking for a push, which a leader that has committed declines.
+
+## An attempt in 0.9.0
+
+A model traced the expected failure, on the simulated clock, in one run of each. The leader sends 256 kB of entries until the follower has answered, and the rest a round trip later. So the follower fetched in two rounds.
+[The attempt](../experiments/far-failover/await-the-backlog.patch) had it wait up to 0.3 s for the rest of the committed entries.
+
+| Step, s | As it is | With the wait |
+|---|---|---|
+| Until the first fetch begins | 1.0 | 1.4, of which 0.3 is a slower election |
+| Fetching for 9 entries, and then for 27 | 2.3 and 2.3 | 3.6 for all |
+| The first commit, and the publish | 0.8 | 0.7 |
+| In all | 6.3 | 5.7 |
+
+That still misses the limit. And the test doesn't slow the entries' own connection: on a real one they trickle in, and the wait would lose their overlap with the fetch. So it was not kept.
+
+No change can meet the limit for every backlog. The next version must be whole on a majority, so this follower needs all that it has missed of the head, however much that is.
+Left to try for the smaller ones: fetching for later entries beside the first, and compressing the entries.
