@@ -30,7 +30,9 @@ So nothing has to outlast a restart: a node that crashes in between starts unpro
 
 The simulator now checks that no node shows its readers less than it has before. Each of these was removed in turn, and a test failed: the election's effect, the wait for an entry of its term, and the silence.
 
-That check also found [an older hole](fitting-mark-shows-one-version-less.md). It leaves out a node that returns to a machine where its mark is still good, which answers until a peer objects, as before.
+Reading the change again showed that such a leader would have begun its duties just before it was proven, and so skipped its first survey of the mirrors. It now waits.
+
+The check also found [an older hole](fitting-mark-shows-one-version-less.md). It leaves out a node that returns to a machine where its mark is still good, which answers until a peer objects, as before.
 
 SIMRESULTS
 

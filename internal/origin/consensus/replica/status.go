@@ -58,7 +58,7 @@ type MemberStatus struct {
 // Status reports what the replica knows now.
 func (r *Replica) Status() Status {
 	s := Status{
-		Term: r.hard.Term, Leading: r.leading(), Proven: r.mayAnswer(), Forked: r.proof.taint.Forked,
+		Term: r.hard.Term, Leading: r.leading() && r.proof.marked, Proven: r.mayAnswer(), Forked: r.proof.taint.Forked,
 		Removed: r.toldRemoved || r.membership.isRemoved(r.id), Commit: r.hard.Commit, Applied: r.machine.applied,
 		LastLoss: r.election.lastLoss, Former: r.membership.Removed, AwaitsMirrors: r.awaitsMirrors(),
 	}

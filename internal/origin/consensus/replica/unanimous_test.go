@@ -27,7 +27,16 @@ func TestAPowerCutBesideANodeThatCanStoreNothingNeedsNoCommand(t *testing.T) {
 		if slices.ContainsFunc(nodes, func(n *node) bool { return n.replica.proven() }) {
 			violated("a node counts while it may have a mark on another machine")
 		}
-		w.commit(20 * second)
+		w.await(20*second, "a leader", func() bool {
+			return slices.ContainsFunc(nodes, func(n *node) bool {
+				s := n.replica.Status()
+				if s.Leading && !s.Proven {
+					violated("node %d begins a leader's duties before it may answer", n.ID)
+				}
+				return s.Leading
+			})
+		})
+		w.commit(second)
 		w.wait(5 * second)
 		if nodes[1].replica.proven() {
 			violated("a log that lacks a committed entry counts")
