@@ -34,6 +34,7 @@ Reading the change again showed that such a leader would have begun its duties j
 
 The check also found [an older hole](fitting-mark-shows-one-version-less.md). It leaves out a node that returns to a machine where its mark is still good, which answers until a peer objects, as before.
 
-SIMRESULTS
+On new seeds, 600 histories of power cuts broke nothing, and nor did the other kinds of random history with `-seeds 600`.
+`slipway-lab faults` is too short to reach the 75 s, so it checks only that nothing else has changed. Of its seeds 930101 to 930104 the last [stalled for another reason](clock-step-while-a-node-is-down-ends-its-mark.md).
 
 A node whose folder is a copy, or whose mark speaks against its disk, gets nothing from the election. Nor does any node if the leader was proven already.
