@@ -15,6 +15,9 @@ const (
 	html        = "text/html"
 )
 
+// IsPythonInstaller reports whether a request's client takes a folder's page for a package index.
+func IsPythonInstaller(r *http.Request) bool { return pythonIndexType(r) != "" }
+
 // pythonIndexType returns the type in which a Python installer wants an index page, or "" for any other client.
 func pythonIndexType(r *http.Request) string {
 	switch {

@@ -26,6 +26,6 @@ The redirector asks the origin about the last minute, if that answers, and no lo
 
 **Cost.** One more request to the origin for each time that is asked about. An asker whose clock is ahead waits for the origin's, and exits 6 at its timeout.
 
-**What it needs.** A leader of 0.8.0 can't tell, so this holds once the cluster's version has been raised. With the origin down, a redirector still answers from its checkpoint for a second that this shows to be past, though a correction may not have reached it.
+**What it needs.** A leader of 0.8.0 can't tell, so this holds once the cluster's version has been raised. If the origin is down, or [can't tell within 4 s](recent-time-gets-503-while-the-origin-lacks-a-majority.md), a redirector still answers from its checkpoint for a second that this shows to be past, though a correction may not have reached it.
 
 **What was weighed.** Never dating a version anew would make every answer final, but give a version for a time at which nobody could read it. Asking twice, a second apart, fails just when commits take that long.

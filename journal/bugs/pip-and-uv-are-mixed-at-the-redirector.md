@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A path that ends in a slash counted as a listing, which no visit remembers. But `simple/NAME/` is their index.
 
-**Fix.** By a model. A folder's page is an index to every client but curl, wget and browsers. It has changed if anything in the folder has, so that covers a generated listing too. The top folder's is still only looked at.
+**Fix.** By a model. A folder's page is an index to a Python installer or a package manager. The first form took in [every unknown tool](rclone-sync-of-many-folders-stays-stale.md). It has changed if anything in the folder has, so that covers a generated listing too. The top folder's is still only looked at.
 
 **Test.** `TestPipAndUvReadEveryPageInOneVersion`, seen to fail without the fix, and the case.
 
-**Cost.** A pip that follows another within two minutes can be stale, if a project that the first read has changed. So can any unknown tool that lists folders.
+**Cost.** A pip that follows another within two minutes can be stale, if a project that the first read has changed. One that reads over 128 projects, and never rests for two minutes, can be stale for up to 30.

@@ -27,6 +27,8 @@ const (
 	maxTimes = 4096
 	// recently is longer than a leader takes to commit a version and correct its date.
 	recently = time.Minute
+	// confirmWithin is how long the origin gets for a second that seems settled here. It may lack a majority.
+	confirmWithin = 2 * checkpoint.LateCommit
 )
 
 // The pinnedHandler answers URLs that name a version. They need no visit, and no peer.
@@ -108,7 +110,7 @@ func (p *pinnedHandler) read(x serve.Exchange, name, path string) error {
 	return p.tree.files.deliver(r, source{root: root, entry: entry, pinned: true})
 }
 
-// headAt returns the version that was the head at the end of a second. The origin is asked only if nothing here shows that second to be settled.
+// headAt returns the version that was the head at the end of a second. It needs the origin only if nothing here shows that second to be settled.
 func (p *pinnedHandler) headAt(ctx context.Context, newest trust.SignedRoot, at time.Time) (uint64, error) {
 	if time.Until(time.Unix(at.Unix(), 0)) > 0 {
 		return 0, fail.As(fail.ErrNotFound, "%s is still to come", at.UTC().Format(time.RFC3339))
@@ -116,16 +118,25 @@ func (p *pinnedHandler) headAt(ctx context.Context, newest trust.SignedRoot, at 
 	state := p.tree.server.Board.State()
 	date, known := state.Checkpoint.DateOf(newest.Root)
 	settled := known && date.Unix > at.Unix() || state.Heartbeat.Version <= newest.Version && state.Heartbeat.Time.After(checkpoint.SettledAt(at))
-	// A version that commits late is dated anew, and only the origin knows whether that is still to come.
-	settled = settled && (time.Since(at) > recently || !p.tree.files.mirrors.OriginAnswers())
-	if settled && state.Checkpoint.Signed().Version >= newest.Version {
-		if past := p.tree.history.past.Load(); past.hasAll(newest.Version, state) {
-			return session.HeadAmong(past.roots(newest.Version), state.Checkpoint, at)
+	past := p.tree.history.past.Load()
+	settled = settled && state.Checkpoint.Signed().Version >= newest.Version && past.hasAll(newest.Version, state)
+	switch answers := p.tree.files.mirrors.OriginAnswers(); {
+	case !settled && !answers:
+		return 0, errors.New("only the origin can tell which version that was, and it doesn't answer: name a version by its number")
+	case !settled:
+		return p.askOrigin(ctx, newest, at)
+	case answers && time.Since(at) <= recently:
+		// A version that commits late is dated anew, and only the origin knows whether that is still to come.
+		brief, cancel := context.WithTimeout(ctx, confirmWithin)
+		defer cancel()
+		if version, err := p.askOrigin(brief, newest, at); err == nil {
+			return version, nil
 		}
 	}
-	if !p.tree.files.mirrors.OriginAnswers() {
-		return 0, errors.New("only the origin can tell which version that was, and it doesn't answer: name a version by its number")
-	}
+	return session.HeadAmong(past.roots(newest.Version), state.Checkpoint, at)
+}
+
+func (p *pinnedHandler) askOrigin(ctx context.Context, newest trust.SignedRoot, at time.Time) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, missTimeout)
 	defer cancel()
 	delay.For(ctx, time.Until(checkpoint.SettledAt(at))) // before its turn, which others need

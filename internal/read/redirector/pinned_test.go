@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -53,5 +54,25 @@ func TestTheRedirectorsOwnAdviceWorks(t *testing.T) {
 				t.Errorf("%s gives %+v", path, got)
 			}
 		}
+	})
+}
+
+func TestARecentTimeIsAnsweredThoughTheOriginLacksAMajority(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		at := time.Now()
+		time.Sleep(2 * checkpoint.LateCommit)
+		s.release(s.a, s.b)
+		s.ShowImmutable("*.deb") // a checkpoint, for the dates
+		settle()
+		s.Origin.Break(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+			if r.URL.Query().Has("fresh") {
+				refuse(w, r, honest)
+			} else {
+				honest.ServeHTTP(w, r)
+			}
+		})
+		s.wantBody("1", fmt.Sprint("/at/@", at.Unix(), "/a/InRelease"))
 	})
 }

@@ -89,8 +89,8 @@ func (r *request) isByDownloader() bool { return r.client == carefulClient || r.
 
 // forVisit returns what a visit takes from a request. visit/testdata has what each tool sends.
 func (r *request) forVisit() visit.Request {
-	// To pip and uv a folder's page is an index. People only browse one.
-	browses := r.path == "" || strings.HasSuffix(r.path, "/") && r.isLoose()
+	// To pip and uv a folder's page is an index. Others only browse or copy one.
+	browses := r.path == "" || strings.HasSuffix(r.path, "/") && r.client != packageManager && !serve.IsPythonInstaller(r.Request)
 	// A client that has given up has since asked elsewhere, and this would look like its next command.
 	v := visit.Request{Path: r.path, Looks: browses || r.HungUp()}
 	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())

@@ -197,7 +197,11 @@ func (t *treeHandler) noteDownload(r *request, from source) {
 		return
 	}
 	ctx, asked := context.Background(), visit.Request{Path: r.path, Role: visit.File}
+	mayBeStale := !r.isLoose() // since it came from the client's other visit
 	t.group.Post(r.keyOf(true), func(v visit.Visit, newest uint64) visit.Visit {
+		if mayBeStale {
+			newest = from.root.Version
+		}
 		v = v.Ask(asked, t.offerOf(ctx, newest), time.Now())
 		if v.Version < from.root.Version {
 			ctx, cancel := context.WithTimeout(ctx, compareWithin)

@@ -435,3 +435,35 @@ func TestANewWriteOnceDownloadHasTheNewSums(t *testing.T) {
 		s.wantBody("2", "/SHA256SUMS")
 	})
 }
+
+func TestStaleDatabasesKeepTheirSumsStale(t *testing.T) {
+	files := []string{"city.db", "asn.db", "SHA256SUMS"}
+	simulate(t, func(s *site) {
+		s.start()
+		var first string
+		for _, text := range []string{"1", "2", "2", "2", "2"} {
+			s.replace(text, files...)
+			time.Sleep(visit.Pause)
+			first = s.get("/" + files[0]).body
+			s.wantBody(first, "/"+files[1])
+			s.wantBody(first, "/"+files[2])
+		}
+		if first != "2" {
+			t.Error("it never moves")
+		}
+	})
+}
+
+func TestACopyOfManyFoldersListsTheNewest(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		for _, name := range []string{"first", "second"} {
+			s.replace("1", "a/"+name, "pool/"+name)
+			for _, folder := range []string{"/a/", "/pool/"} {
+				if got := s.get(folder, "User-Agent", "rclone/v1.60").body; !strings.Contains(got, name) {
+					t.Errorf("%s lacks %s", folder, name)
+				}
+			}
+		}
+	})
+}
