@@ -208,6 +208,28 @@ func TestAFarSiteWaitsForAnObjectionThatASilentServerHoldsUp(t *testing.T) {
 	})
 }
 
+func TestAFarSiteTakesItsSourcesWordBesideASilentOrigin(t *testing.T) {
+	simulate(t, func(t *testing.T, u *upstream) {
+		source := start(t, u.config())
+		far := newServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(1500 * time.Millisecond)
+			proxyTo(source.url).ServeHTTP(w, r)
+		}))
+		c := u.config()
+		m := start(t, c) // so that the source remembers nothing
+		source.await(u.publish(files{"file": {1}}))
+		m.await(1)
+		m.stop()
+		u.intercept.Store(new(func(http.ResponseWriter, *http.Request) bool {
+			time.Sleep(4 * time.Second)
+			return true
+		}))
+		m = startSite(t, withSource(copyOf(t, c), far.URL))
+		time.Sleep(15 * time.Second)
+		m.expect("/latest", http.StatusOK, []byte("1\n"))
+	})
+}
+
 func TestASiteWhoseSpareSourceIsDownAsksTheOriginThroughTheOther(t *testing.T) {
 	t.Parallel()
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {

@@ -15,10 +15,7 @@ import (
 // heartbeatsApart is a third of the time between the origin's heartbeats.
 const heartbeatsApart = 10 * time.Second
 
-var (
-	errKnowsNoVersion = errors.New("it knows of no version")
-	errOtherSources   = errors.New("the mirror may have had other sources")
-)
+var errKnowsNoVersion = errors.New("it knows of no version")
 
 // resolveDoubt seeks bounds on what the mirror has offered, until it is out of doubt or ctx ends. See [floor].
 // The origin's head is one. The watermark is a lower one if the mirror is behind, and needs no origin.
@@ -200,8 +197,10 @@ func (n node) StockLatest(ctx context.Context) (uint64, error) {
 // askForBound returns a version above which the mirror can't have offered any: the origin's head, as a quorum
 // confirms it, or the newest that its fixed sources know of. A peer won't do, since it may be behind too.
 func (m *Mirror) askForBound(ctx context.Context) (bound uint64, answered bool) {
-	ctx, cancel := context.WithTimeout(ctx, startupWait)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	brief, late := context.WithTimeout(ctx, startupWait)
+	defer late()
 	var first sync.Once
 	take := func(version uint64, err error) {
 		if err == nil {
@@ -211,10 +210,15 @@ func (m *Mirror) askForBound(ctx context.Context) (bound uint64, answered bool) 
 	}
 	var requests sync.WaitGroup
 	for _, source := range m.sources.origins() {
-		requests.Go(func() { take(m.confirmedVersion(ctx, source)) })
+		requests.Go(func() { take(m.confirmedVersion(brief, source)) })
 	}
 	if m.sources.fixed != nil {
-		take(m.newestOfAllSources(ctx))
+		heard := make(chan uint64, 1)
+		requests.Go(func() { heard <- m.witnesses.mostHeard(ctx) })
+		// If the mirror has told anyone of more, it had a source that knew more than these do.
+		if newest, err := m.newestOfAllSources(brief); err == nil && <-heard <= newest {
+			take(newest, nil)
+		}
 	}
 	requests.Wait()
 	return bound, answered
@@ -222,9 +226,7 @@ func (m *Mirror) askForBound(ctx context.Context) (bound uint64, answered bool) 
 
 // newestOfAllSources needs an answer from each fixed source, and one that doesn't withhold /latest.
 // Were that asked of all, two mirrors that name each other would wait for ever.
-// It is no bound if the mirror has told anyone of more, since it then had a source that knew more than these do.
 func (m *Mirror) newestOfAllSources(ctx context.Context) (newest uint64, inDoubt error) {
-	heard := m.witnesses.mostHeard(ctx)
 	inDoubt = errKnowsNoVersion
 	for _, source := range m.sources.origins() {
 		if inDoubt != nil {
@@ -235,9 +237,6 @@ func (m *Mirror) newestOfAllSources(ctx context.Context) (newest uint64, inDoubt
 			return 0, err
 		}
 		newest = max(newest, version)
-	}
-	if heard > newest {
-		return 0, errOtherSources
 	}
 	return newest, inDoubt
 }
