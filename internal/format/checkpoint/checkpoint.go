@@ -85,7 +85,10 @@ func (c *Checkpoint) EncodeWithin(after uint64, limit int) (data []byte, fits bo
 	if c == nil {
 		return nil, true
 	}
-	data = appendBytes(nil, c.signed.Note)
+	if whole := binary.MaxVarintLen64 + len(c.signed.Note) + int(c.records.bytes()); after == 0 && whole <= limit {
+		data = make([]byte, 0, whole)
+	}
+	data = appendBytes(data, c.signed.Note)
 	for r := range c.records.changedAfter(after) {
 		data = r.appendTo(data)
 		if len(data) > limit {

@@ -145,6 +145,11 @@ func (c *Catalog) set(values map[string][]byte, sync bool) error {
 
 // write appends changes to the log, or rewrites it with them.
 func (c *Catalog) write(changes map[string][]byte, sync bool) error {
+	for key, value := range changes {
+		if len(value) > bufferSize && linesSize(key, value) > c.Size()/4 { // to append would take its lines' size in memory
+			return c.rewrite(changes)
+		}
+	}
 	lines := encode(changes)
 	if !c.log.IsOpen() || c.log.Len()+int64(len(lines)) > 2*c.Size()+c.slack/8 || !c.log.Fits(len(lines)) {
 		return c.rewrite(changes)

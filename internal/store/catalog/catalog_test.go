@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -76,4 +77,21 @@ func FuzzLine(f *testing.F) {
 			t.Fatalf("%q=%q came back as %q=%q", key, data, gotKey, value)
 		}
 	})
+}
+
+func TestALargeValueIsWrittenInLittleMemory(t *testing.T) {
+	dir := disk.Dir{FS: disk.OS, Path: t.TempDir()}
+	c, _, _ := Open(dir, slack)
+	value := bytes.Repeat([]byte("seven b"), 2<<20)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := errors.Join(c.Set("small", []byte("value")), c.Set("large", value), c.Close())
+	runtime.ReadMemStats(&after)
+	if took := after.TotalAlloc - before.TotalAlloc; err != nil || took > 2*uint64(len(value)) {
+		t.Errorf("%d MiB took %d: %v", len(value)>>20, took>>20, err)
+	}
+	c, damaged, err := Open(dir, slack)
+	if err != nil || damaged > 0 || !bytes.Equal(c.Get("large"), value) || string(c.Get("small")) != "value" {
+		t.Errorf("it reads back otherwise, with %d damaged lines: %v", damaged, err)
+	}
 }

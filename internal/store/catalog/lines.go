@@ -24,6 +24,10 @@ func writeTwice(out io.Writer, values iter.Seq2[string, []byte]) {
 	for _, before := range [][]byte{nil, gap} {
 		_, _ = out.Write(before)
 		for key, value := range values {
+			if len(value) > bufferSize {
+				writeLongLine(out, key, value)
+				continue
+			}
 			line = appendLine(line[:0], key, value)
 			_, _ = out.Write(line)
 		}
@@ -40,6 +44,17 @@ func encode(values page) []byte {
 func appendLine(dst []byte, key string, value []byte) []byte {
 	unit := disk.AppendChecksum(append(appendField(nil, []byte(key)), value...))
 	return append(base64.StdEncoding.AppendEncode(append(dst, '\n'), unit), '\n')
+}
+
+// writeLongLine writes what appendLine gives, with no copy of the value. out must keep its own error.
+func writeLongLine(out io.Writer, key string, value []byte) {
+	_, _ = out.Write(gap[:1])
+	head, text := appendField(nil, []byte(key)), base64.NewEncoder(base64.StdEncoding, out)
+	for _, part := range [][]byte{head, value, disk.ChecksumOfBoth(head, value)} {
+		_, _ = text.Write(part)
+	}
+	_ = text.Close()
+	_, _ = out.Write(gap[:1])
 }
 
 func parseLine(line []byte) (key string, value []byte, ok bool) {
