@@ -35,7 +35,7 @@ type Request struct {
 	Grant control.Grant
 	// Owner is the key whose share of the node's memory it has.
 	Owner string
-	// Growth, unless nil, counts the memory for its symlinks and indexes.
+	// Growth, unless nil, is what it needs to add very many symlinks or indexes.
 	Growth *indexguard.Growth
 	// Unguarded is the largest deletion that is never a mass delete.
 	Unguarded control.Deletion

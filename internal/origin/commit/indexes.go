@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/distro/indexfile"
+	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
@@ -148,6 +149,8 @@ func (t *transaction) explainIndexError(err error) error {
 	switch {
 	case errors.Is(err, indexguard.ErrCrowded):
 		return &control.RetryError{Reason: err.Error()}
+	case errors.Is(err, indexguard.ErrFar):
+		return &manifest.OverlapError{}
 	case isFault && fault.Final:
 		return refuse(fail.ErrUsage, "nothing was published: %v", fault)
 	case isFault && t.RestoredTree != nil:

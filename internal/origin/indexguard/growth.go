@@ -2,51 +2,31 @@ package indexguard
 
 import (
 	"errors"
-	"sync"
+	"sync/atomic"
 )
 
-// Any request may add this fraction of a catalog's limit beside the others, which is 60,000 symlinks.
-const smallGrowth = 25
+// A move is large once it has added this fraction of a catalog's limit, which is about 100,000 symlinks.
+const largeMove = 12
 
-// ErrCrowded is no verdict. A request that gets it may be tried again once others have ended.
-var ErrCrowded = errors.New("other publishes of very many symlinks or indexes are under way")
+var (
+	// ErrCrowded is no verdict. A request that gets it may be tried again once another has ended.
+	ErrCrowded = errors.New("another publish of very many symlinks or indexes is under way")
+	// ErrFar says that a step must be made again. To carry it would take two more copies of what others have added.
+	ErrFar = errors.New("others have added very many symlinks or indexes")
+)
 
-// growing is the memory of the catalogs that large requests are making.
-type growing struct {
-	mu    sync.Mutex
-	bytes int
-}
-
-// A Growth is one request's part of that.
-type Growth struct {
-	all   *growing
-	bytes int
-}
+// A Growth is one request's claim to make a large move. Only one at a time may, since each holds its catalog until it ends.
+type Growth struct{ holder *atomic.Pointer[Growth] }
 
 // NewGrowth returns one that must be released when its request ends.
-func (g *Guard) NewGrowth() *Growth { return &Growth{all: &g.growing} }
+func (g *Guard) NewGrowth() *Growth { return &Growth{&g.growing} }
 
-// reach fails if a catalog, with its own bytes and those that it shares, has no room beside other requests'.
-// It then releases all, so that of two which grow side by side one goes on.
-func (g *Growth) reach(own, whole, most int) error {
-	if g == nil || own <= most/smallGrowth {
+func (g *Growth) claim() error {
+	if g == nil || g.holder.CompareAndSwap(nil, g) || g.holder.Load() == g {
 		return nil
 	}
-	g.all.mu.Lock()
-	defer g.all.mu.Unlock()
-	others := g.all.bytes - g.bytes
-	if others > 0 && others+whole > most {
-		g.all.bytes, g.bytes = others, 0
-		return ErrCrowded
-	}
-	g.bytes = max(g.bytes, own)
-	g.all.bytes = others + g.bytes
-	return nil
+	return ErrCrowded
 }
 
-// Release gives its part back.
-func (g *Growth) Release() {
-	g.all.mu.Lock()
-	defer g.all.mu.Unlock()
-	g.all.bytes, g.bytes = g.all.bytes-g.bytes, 0
-}
+// Release lets another request make one.
+func (g *Growth) Release() { g.holder.CompareAndSwap(g, nil) }

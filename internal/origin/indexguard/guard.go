@@ -49,7 +49,7 @@ type Source struct {
 	Unlimited bool
 	// Key is whose share of the memory it reads indexes with.
 	Key string
-	// Growth, unless nil, counts the catalogs that it makes.
+	// Growth, unless nil, is what it needs for a large move.
 	Growth *Growth
 }
 
@@ -71,7 +71,7 @@ type Guard struct {
 
 	tuning
 	catalogBytes int // the most that a request may bring a catalog to
-	growing      growing
+	growing      atomic.Pointer[Growth]
 	budget       *budget
 	parsing      keylock.Set[content]
 }
@@ -154,7 +154,7 @@ func (g *Guard) view(ctx context.Context, source Source, root object.ID) (v view
 		}
 	}
 	if known != nil {
-		v, _, err = view{g, source, known}.moveTo(ctx, root, false)
+		v, _, err = view{g, source, known}.moveTo(ctx, root, nil)
 	}
 	if (known == nil || err != nil) && ctx.Err() == nil { // the last tree may have expired
 		v, err = g.survey(ctx, source, root)

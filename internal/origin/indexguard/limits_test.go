@@ -185,16 +185,17 @@ func TestATreeMayHaveOnlySoManyMarks(t *testing.T) {
 	}
 }
 
-func TestLargeRequestsShareTheRoomForMarks(t *testing.T) {
+func TestRequestsOfManyMarksTakeTurns(t *testing.T) {
 	m, guard := newMemory(), New("")
 	guard.catalogBytes = 200 << 10
+	var last object.ID
 	compare := func(growth *Growth, folder string, links int) error {
 		entries, source := map[string]manifest.Entry{}, m.source()
 		for i := range links {
 			entries[fmt.Sprint(folder, "/", i)] = manifest.Entry{Kind: manifest.Symlink, Target: "../file"}
 		}
-		source.Growth = growth
-		_, err := guard.Compare(t.Context(), source, object.ID{}, m.setAll(t, object.ID{}, entries))
+		source.Growth, last = growth, m.setAll(t, object.ID{}, entries)
+		_, err := guard.Compare(t.Context(), source, object.ID{}, last)
 		return err
 	}
 	first, second := guard.NewGrowth(), guard.NewGrowth()
@@ -205,6 +206,12 @@ func TestLargeRequestsShareTheRoomForMarks(t *testing.T) {
 	testrepo.Must(0, compare(guard.NewGrowth(), "small", 10))
 	first.Release()
 	testrepo.Must(0, compare(second, "b", 500))
+
+	small := m.set(t, object.ID{}, "file", m.file(""))
+	step := testrepo.Must(guard.Compare(t.Context(), m.source(), object.ID{}, small))
+	if _, err := step.Carry(t.Context(), last, m.set(t, last, "file", m.file("")), false); !errors.Is(err, ErrFar) {
+		t.Errorf("carrying a small one over it gave %v", err)
+	}
 }
 
 // It isn't parallel, since it counts the process's allocations.

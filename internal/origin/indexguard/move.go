@@ -25,18 +25,40 @@ var errTooManyMarks = Fault{
 	Advice:  "delete some, or give the nodes more memory and publish with the admin's key", Final: true,
 }
 
-// moveTo returns the view of another tree. It reads only what differs. isOwn says that a request makes it, so that limits apply.
-func (v view) moveTo(ctx context.Context, root object.ID, isOwn bool) (view, changes, error) {
+// A limit judges the bytes that a move's catalog has come to.
+type limit func(bytes int) error
+
+func (v view) isLarge(bytes int) bool { return bytes-v.bytes > v.catalogBytes/largeMove }
+
+// ownLimit is for a tree that a request makes.
+func (v view) ownLimit(bytes int) error {
+	if !v.Unlimited && bytes > max(v.catalogBytes, v.bytes+spareBytes) {
+		return errTooManyMarks
+	}
+	if v.isLarge(bytes) {
+		return v.Growth.claim()
+	}
+	return nil
+}
+
+// carryLimit is for one that others have made.
+func (v view) carryLimit(bytes int) error {
+	if v.isLarge(bytes) {
+		return ErrFar
+	}
+	return nil
+}
+
+// moveTo returns the view of another tree. It reads only what differs. The limit may be nil.
+func (v view) moveTo(ctx context.Context, root object.ID, limit limit) (view, changes, error) {
 	if root == v.root && !v.hasUnread() {
 		return v, changes{}, nil
 	}
 	m := v.newMove(root)
 	if root == v.root {
 		m.next.ownBytes = v.ownBytes
-	} else if isOwn {
-		if m.growth, m.began = v.Growth, v.bytes; !v.Unlimited {
-			m.most = max(v.catalogBytes, v.bytes+spareBytes)
-		}
+	} else {
+		m.limit = limit
 	}
 	for c, err := range manifest.ParallelDiff(ctx, v.Nodes, v.root, root) {
 		if err != nil {
@@ -64,11 +86,8 @@ func (c *catalog) hasUnread() bool {
 // A move brings a catalog to another tree.
 type move struct {
 	*spread
-	next view
-	most int
-	// growth, unless nil, is that of the request whose tree it leads to. began is the first catalog's bytes.
-	growth *Growth
-	began  int
+	next  view
+	limit limit
 	// goesOn, if set, takes the errors of single marks, which then stop nothing.
 	goesOn func(error)
 }
@@ -79,10 +98,10 @@ func (v view) newMove(root object.ID) *move {
 
 // checkRoom takes some bytes that the catalog has yet to count.
 func (m *move) checkRoom(more int) error {
-	if m.most > 0 && m.next.bytes+more > m.most {
-		return errTooManyMarks
+	if m.limit == nil {
+		return nil
 	}
-	return m.growth.reach(m.next.bytes+more-m.began, m.next.bytes+more, m.next.catalogBytes)
+	return m.limit(m.next.bytes + more)
 }
 
 func isMarked(path string, e manifest.Entry) bool {

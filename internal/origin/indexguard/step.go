@@ -67,7 +67,7 @@ func (g *Guard) Compare(ctx context.Context, source Source, before, after object
 
 // moveOn is moveTo for a tree that a request makes.
 func (v view) moveOn(ctx context.Context, root object.ID) (view, changes, error) {
-	to, changed, err := v.moveTo(ctx, root, true)
+	to, changed, err := v.moveTo(ctx, root, v.ownLimit)
 	if err == nil {
 		v.catalogs.add(root, to.catalog)
 	}
@@ -77,11 +77,11 @@ func (v view) moveOn(ctx context.Context, root object.ID) (view, changes, error)
 // Carry follows a step onto another tree, with work that depends only on how that differs from its first. after is that
 // tree with the step's changes. If names is set the step must have passed [Step.CheckNames], and Carry fails as that now would.
 func (s *Step) Carry(ctx context.Context, before, after object.ID, names bool) (*Step, error) {
-	from, others, err := s.before.moveTo(ctx, before, false)
+	from, others, err := s.before.moveTo(ctx, before, s.before.carryLimit)
 	if err != nil {
 		return nil, err
 	}
-	to, beside, err := s.after.moveTo(ctx, after, false)
+	to, beside, err := s.after.moveTo(ctx, after, nil)
 	if err != nil {
 		return nil, err
 	}
