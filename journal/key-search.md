@@ -118,4 +118,4 @@ Nor can the search follow the publish, since the key is public by then. And noth
 **What was built.** A key gets into a package as a file that the build swept up, under the name that `init` or `grant -o` gave it. A `.deb` begins with its `md5sums` and `conffiles`, and an RPM with its header.
 If those have a name that ends in `.key` or `.env`, an `origin-N.toml`, or the word slipway, the package is searched throughout. Of 972 packages on one Debian 12 system, one has such a name.
 
-**What remains** is a key under another name or inside another file, far into a package; a `.deb` with no `md5sums`; and a `.conda` or `.pkg.tar.xz`, whose list isn't read.
+**What remains** is a key under another name or inside another file, far into a package; and a `.conda` or `.pkg.tar.xz`, whose list isn't read.

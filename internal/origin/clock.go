@@ -16,6 +16,8 @@ const (
 	clockCall control.Call[control.None, time.Time] = "/v1/peer/clock"
 	// clockTolerance is how far two clocks may differ and still agree.
 	clockTolerance = time.Second
+	// callerTolerance is that for a publisher's, whose request may have been long on the way.
+	callerTolerance = time.Minute
 	// readingLife is the age by which a reading is replaced.
 	readingLife = 5 * time.Second
 )
@@ -31,6 +33,8 @@ type clock struct {
 	others map[*control.Client]reading
 	// borne is the latest time that more than the members' word speaks for: the head's stamp, or a publisher's clock.
 	borne reading
+	// hasHeard says that a publisher's clock is in that. The head alone may be long past.
+	hasHeard bool
 }
 
 // A reading is what another machine's clock showed at a moment. It is carried forward
@@ -107,7 +111,7 @@ func (c *clock) readings() (readings []reading) {
 	return readings
 }
 
-// hear takes in the head's stamp and a caller's clock, if it gave one. It returns the time that is borne out, which is zero if none is.
+// hear takes in the head's stamp and a caller's clock, if it gave one. It returns the time that is borne out, which is zero until some caller has.
 func (c *clock) hear(caller reading) reading {
 	witnesses := []reading{caller}
 	if earliest, _ := c.span(); !caller.showed.IsZero() && caller.now().After(earliest) {
@@ -123,18 +127,20 @@ func (c *clock) hear(caller reading) reading {
 			c.borne = witness
 		}
 	}
+	if c.hasHeard = c.hasHeard || !caller.showed.IsZero(); !c.hasHeard {
+		return reading{}
+	}
 	return c.borne
 }
 
 // now returns the earliest that the time may be, since a stamp that is too early does no lasting harm. For a caller that
 // gave its clock, that is no later than the time that is borne out: the members may all be ahead, as when they share a bad time server.
 func (c *clock) now(caller reading) time.Time {
-	const tolerance = time.Minute // its request may have been long on the way
 	earliest, _ := c.span()
-	if caller.showed.IsZero() || earliest.Sub(caller.now()) <= tolerance {
+	if caller.showed.IsZero() || earliest.Sub(caller.now()) <= callerTolerance {
 		return earliest
 	}
-	if borne := c.hear(caller).now(); earliest.Sub(borne) > tolerance {
+	if borne := c.hear(caller).now(); earliest.Sub(borne) > callerTolerance {
 		return borne
 	}
 	return earliest

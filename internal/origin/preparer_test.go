@@ -67,6 +67,25 @@ func modified(t *testing.T, c *cluster, version uint64, path string) time.Time {
 	return testrepo.Must(http.ParseTime(response.Header.Get("Last-Modified")))
 }
 
+func TestAStageThatIsPreparedAfterARestartLandsAtTheTrueTime(t *testing.T) {
+	for _, wrongBy := range []time.Duration{0, 6 * 24 * time.Hour} {
+		t.Run(fmt.Sprint(wrongBy), func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				c.Publish(files{"first": "version"})
+				at := stageFiles(t, c.Client(c.AdminKey), "s", rebuild(files{"new": "file"}))
+				time.Sleep(10 * time.Minute)
+				restartWithClocks(c, wrongBy)
+				testrepo.Must(control.SpreadStage.Do(t.Context(), c.Client(c.AdminKey), at))
+				awaitPrepared(t, c, at)
+				landed := testrepo.Must(landStage(t, c.Client(c.AdminKey), at))
+				if off := time.Until(modified(t, c, landed.Version, "new")); off.Abs() > time.Minute {
+					t.Errorf("its file's time is %v ahead", off)
+				}
+			})
+		})
+	}
+}
+
 func TestAPreparationOutlastsFixesAdditionsAndItsLeader(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		client := c.Client(c.AdminKey)

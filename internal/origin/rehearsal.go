@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -51,13 +52,18 @@ func (p *publication) rehearse(ctx context.Context, found state.Stage) (*rehears
 	}
 	how := found.Prepared
 	how.First, how.Last = found.Revisions[0].Number, found.Last
-	if how.Stamp != 0 && trust.Epoch(how.Base) == trust.Epoch(head.Version) && head.Version-how.Base <= maxCarried {
+	if how.Stamp != 0 && !p.isInFuture(how.Stamp) && trust.Epoch(how.Base) == trust.Epoch(head.Version) && head.Version-how.Base <= maxCarried {
 		if r, err := p.rehearseFrom(ctx, how, head); err == nil {
 			return r, nil
 		}
 	}
 	how.Base, how.Stamp = head.Version, head.NextStamp(p.now())
 	return p.rehearseFrom(ctx, how, head)
+}
+
+// isInFuture is for the stamp of a preparation, which may have had only the members' clocks to go by.
+func (p *publication) isInFuture(stamp int64) bool {
+	return stamp > p.gateway.sequencer.Committed().NextStamp(p.now())+int64(callerTolerance/time.Second)
 }
 
 func (p *publication) rehearseFrom(ctx context.Context, how state.Preparation, head sequencer.Head) (*rehearsal, error) {
@@ -106,7 +112,7 @@ func (p *publication) openRehearsal(ctx context.Context, found state.Stage) {
 	}
 	defer p.activity.begin()()
 	if !found.Precedes(p.replica.head().Version) { // or else more may be known by now of what the recovery lost
-		if ahead := p.leader.preparer.borrow(ctx, found); ahead != nil {
+		if ahead := p.leader.preparer.borrow(ctx, found); ahead != nil && !p.isInFuture(ahead.Preparation.Stamp) {
 			p.rehearsal, _ = p.carry(ctx, ahead, p.gateway.sequencer.Committed())
 		}
 	}

@@ -13,7 +13,7 @@ import (
 func TestKnownASecretFarIntoAPackageIsRefused(t *testing.T) {
 	t.Parallel()
 	var fault error
-	deb := makeDeb("control", compress(t, "xz", testrepo.Binary(1, 1<<20)+repeatedKey(t)))
+	deb := makeDeb("2.0\n", "md5sums: usr/bin/a\n", compress(t, "xz", testrepo.Binary(1, 1<<20)+repeatedKey(t)))
 	if _, err := buildPublic("a_1_all.deb", strings.NewReader(deb), manifest.Discard); err == nil {
 		fault = errors.New("it would be published")
 	}

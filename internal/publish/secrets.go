@@ -53,7 +53,7 @@ func buildPublic(path string, content io.Reader, sink manifest.Sink) (manifest.E
 	content = plain
 	if start, end := fileListOf(head); levels == 0 && firstWindow > tinyArchive && start < end {
 		var begun bytes.Buffer
-		if _, err := io.CopyN(&begun, plain, int64(end)); err == nil && namesKeyFile(begun.Bytes()[start:]) {
+		if _, err := io.CopyN(&begun, plain, int64(end)); err == nil && mayHaveKeyFile(begun.Bytes(), start) {
 			levels = maxNesting
 		} else if err != nil && !errors.Is(err, io.EOF) {
 			return manifest.Entry{}, err

@@ -159,8 +159,9 @@ func TestAPackageThatListsAKeysFileIsSearchedThroughout(t *testing.T) {
 	u.write("p/opt/a", testrepo.Binary(1, 400<<10))
 	u.write("a.spec", "Name: a\nVersion: 1\nRelease: 1\nSummary: s\nLicense: MIT\nBuildArch: noarch\n%description\nd\n%install\ncp -r %{_topdir}/p/opt %{buildroot}\n%files\n/opt\n")
 	for name, script := range map[string]string{
-		"a_1_all.deb":      "(cd p; md5sum opt/* >DEBIAN/md5sums); chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
-		"a-1-1.noarch.rpm": `rpmbuild -bb --quiet -D "_topdir $PWD" -D '_binary_payload w1.xzdio' -D '__os_install_post %{nil}' a.spec >&2; cat RPMS/noarch/*`,
+		"a_1_all.deb":        "(cd p; md5sum opt/* >DEBIAN/md5sums); chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
+		"unlisted_1_all.deb": "rm -f p/DEBIAN/md5sums; chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
+		"a-1-1.noarch.rpm":   `rpmbuild -bb --quiet -D "_topdir $PWD" -D '_binary_payload w1.xzdio' -D '__os_install_post %{nil}' a.spec >&2; cat RPMS/noarch/*`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			for content, want := range map[string]error{repeatedKey(t): fail.ErrUsage, "harmless": nil} {
@@ -182,7 +183,7 @@ func TestAPackageThatListsAKeysFileIsSearchedThroughout(t *testing.T) {
 
 func TestAPackageIsPublishedWholeWhereverItsListEnds(t *testing.T) {
 	t.Parallel()
-	deb := makeDeb("2.0\n", testrepo.Binary(1, 2*searchWindow)+" a.key\n", compress(t, "xz", testrepo.Binary(2, 2*tinyArchive)+repeatedKey(t)))
+	deb := makeDeb("2.0\n", testrepo.Binary(1, 2*searchWindow)+" md5sums a.key\n", compress(t, "xz", testrepo.Binary(2, 2*tinyArchive)+repeatedKey(t)))
 	for _, size := range []int{2 * tinyArchive, searchWindow, 2*searchWindow + 300} {
 		if e, err := buildPublic("a.deb", strings.NewReader(deb[:size]), manifest.Discard); err != nil || e.Sum != object.Sum([]byte(deb[:size])) {
 			t.Errorf("got %d of %d bytes, %v", e.Size, size, err)

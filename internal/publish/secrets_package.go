@@ -53,12 +53,16 @@ func rpmHeaderEnd(head []byte, at int) int {
 	return at + intro + int(min(tagSize*uint64(tags)+uint64(data), maxFileList))
 }
 
-// namesKeyFile takes a list of files, which may be compressed.
-func namesKeyFile(list []byte) bool {
+// mayHaveKeyFile takes a package up to the end of its list of files, which may be compressed.
+func mayHaveKeyFile(begun []byte, start int) bool {
+	list := begun[start:]
 	s := &deepSearch{budget: maxFileList}
 	defer s.release()
 	if text, err := s.open(bufio.NewReader(bytes.NewReader(list)), 0); err == nil {
 		list, _ = io.ReadAll(io.LimitReader(text, maxFileList)) // a damaged one names less
+	}
+	if bytes.HasPrefix(begun, []byte(arMagic)) && !bytes.Contains(list, []byte("md5sums")) { // as from dpkg-deb alone, so it lists nothing
+		return true
 	}
 	const around = 16
 	for _, mark := range keyFileMarks {
