@@ -121,7 +121,7 @@ func (p *publication) awaitJobsRevert(ctx context.Context, before, after object.
 }
 
 // changedAgain returns one of a version's paths that a step adds, replaces or deletes, or "".
-// If that version brought a package, its indexes don't count, since a rerun would bring the package too. Otherwise one counts if it becomes what it was there.
+// Beside a package, which a rerun would bring too, an index is a by-product. Otherwise it counts at least if it becomes what it was there.
 func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, before, after object.ID) (string, error) {
 	defer p.activity.begin()()
 	made, err := p.findRecorded(ctx, undone.Version)
@@ -130,9 +130,10 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 	}
 	reverted, _ := p.acquire(ctx, undone.Version) // or it has expired
 	then := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: reverted.Tree}
-	hadPackage := false
-	for path := range made.AllPaths { // whose error the next reading meets
-		if hadPackage = filename.KindOf(string(path)) == filename.Package; hadPackage {
+	hadPackage, hadArchive := false, false // which may be a package, or the run's own artifact
+	for path := range made.AllPaths {      // whose error the next reading meets
+		isArchive := filename.KindOf(string(path)) == filename.Package && !aLog.MatchString(string(path))
+		if hadPackage, hadArchive = isArchive && filename.IsBuilt(string(path)), hadArchive || isArchive; hadPackage {
 			break
 		}
 	}
@@ -152,11 +153,12 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 		if len(undone.Folders) == 0 && !undone.Covers(c) {
 			continue
 		}
-		if hadPackage && (isSharedByJobs(c.Path) || (anyIndex.MatchString(c.Path) && !filename.IsVersioned(c.Path))) {
+		isShared := isSharedByJobs(c.Path) || (hadArchive && anyIndex.MatchString(c.Path) && !filename.IsVersioned(c.Path))
+		if hadPackage && isShared {
 			continue
 		}
 		was, err := then.Find(ctx, c.Path)
-		if err != nil || c.Old.Kind == manifest.Absent || was.Same(c.New) || !isSharedByJobs(c.Path) {
+		if err != nil || !isShared || was.Same(c.New) || (c.Old.Kind == manifest.Absent && !hadArchive) {
 			return c.Path, err
 		}
 	}
@@ -165,6 +167,7 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 
 var (
 	listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)[^/]*$`)
+	aLog         = regexp.MustCompile(`(?i)(^|[^a-z])logs?[^a-z]`)
 	anyIndex     = regexp.MustCompile(`(?i)(^|/)(packages|sources|contents-|repodata|index)[^/]*$`)
 )
 

@@ -143,7 +143,13 @@ func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
 		"its folder": func(string) (_, last change) {
 			return change{}, change{Request: request{Scope: "site", Sync: true, AllowMassDelete: true}, Files: files{}}
 		},
-		"a page":    func(run string) (_, last change) { return change{}, change{Files: files{"site/index.html": run}} },
+		"a page": func(run string) (_, last change) { return change{}, change{Files: files{"site/index.html": run}} },
+		"a page beside a zipped log": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/index.html": run, "logs/" + run + "-1.tar.gz": "log"}}
+		},
+		"or the same beside an artifact": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/index.html": "bad", run + "-1.zip": "results"}}
+		},
 		"a keyring": func(run string) (_, last change) { return change{}, change{Files: files{"site/keyring.gpg": run}} },
 		"by a stage of its own": func(run string) (staged, last change) {
 			return change{Request: request{Stage: run}, Files: files{"site/new": run}}, change{Request: request{FromStage: control.StageRevision{Name: run}}, Files: files{}}
@@ -183,10 +189,10 @@ func TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage(t *testing.T)
 			content := files{built: job, job + ".log": "log", "index.html": job, "index.yaml": job, "sha256sums.txt": job, "core.db.tar.gz.old": "the last"}
 			return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
 		}
-		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "index-1.0.tgz")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		_, err := run("again", "index-1.0.tgz")
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "index-1-any.pkg.tar.zst")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		_, err := run("again", "index-1-any.pkg.tar.zst")
 		wantRefusal(t, err, "which was reverted")
-		testrepo.Must(run("sibling", "other-1.0.tgz"))
+		testrepo.Must(run("sibling", "other-1-any.pkg.tar.zst"))
 	})
 }
 

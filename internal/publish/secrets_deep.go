@@ -8,6 +8,9 @@ import (
 	"errors"
 	"io"
 	"math"
+	"math/bits"
+	"runtime"
+	"sync"
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
@@ -31,12 +34,16 @@ const (
 // largeSearches bounds the memory of all decoders, since each hashing goroutine may have one.
 var largeSearches = make(chan struct{}, 4)
 
+// hugeSearch is held for a zstd window of over 128 MiB.
+var hugeSearch sync.Mutex
+
 // A deepSearch decodes a file's compressed streams to their ends, beside its upload.
 type deepSearch struct {
 	path string
 	// budget is what may yet be decoded. The file's own bytes add to it, so that a bomb's search ends.
 	budget  int
 	isLarge bool // it has one of largeSearches
+	isHuge  bool // and hugeSearch
 	unzstd  [maxNesting]*zstd.Decoder
 }
 
@@ -83,7 +90,7 @@ func (s *deepSearch) searchStreams(file io.Reader, levels int) error {
 		return nil
 	}
 	for skipToStream(in) {
-		in = narrowZstdWindow(in)
+		in = s.narrowZstdWindow(in)
 		left := in.Buffered()
 		s.budget -= openCost
 		if plain, err := s.open(in, levels-1); err == nil {
@@ -134,17 +141,23 @@ func skipToStream(in *bufio.Reader) bool {
 	}
 }
 
-// narrowZstdWindow spares a short stream from zstd --long=31 the 2 GiB that the decoder would take at once. It changes
-// the frame's header in the buffer, and returns the reader to go on with.
-func narrowZstdWindow(in *bufio.Reader) *bufio.Reader {
-	const short, windowAt, usualLog, leastLog = 4 << 20, 5, 27, 10
+// narrowZstdWindow is for a stream from zstd --long=31, whose decoder takes 2 GiB at once. Such searches go one at a time, and
+// a short stream's window is changed in the buffer to 32 times its length. It returns the reader to go on with.
+func (s *deepSearch) narrowZstdWindow(in *bufio.Reader) *bufio.Reader {
+	const short, windowAt, usualLog, leastLog = 32 << 20, 5, 27, 10
 	start, _ := in.Peek(streamStart)
-	if header := (zstd.Header{}); header.Decode(start) != nil || header.WindowSize <= 1<<usualLog {
+	var header zstd.Header
+	if header.Decode(start) != nil || header.WindowSize <= 1<<usualLog {
 		return in
 	}
+	if _ = s.reserve(largeDictionary); !s.isHuge { // in this order, or each might wait for the other's
+		hugeSearch.Lock()
+		s.isHuge = true
+	}
 	in = bufio.NewReaderSize(in, short)
-	if rest, _ := in.Peek(short); len(rest) < short {
-		rest[windowAt] = (usualLog - leastLog) << 3
+	rest, _ := in.Peek(short)
+	if log := max(bits.Len(uint(len(rest)))+5, usualLog); len(rest) < short && 1<<log < header.WindowSize {
+		rest[windowAt] = byte(log-leastLog) << 3
 	}
 	return in
 }
@@ -193,6 +206,11 @@ func (s *deepSearch) reserve(bytes int) error {
 }
 
 func (s *deepSearch) release() {
+	if s.isHuge {
+		s.unzstd = [maxNesting]*zstd.Decoder{}
+		runtime.GC() // so that the next takes the same memory
+		hugeSearch.Unlock()
+	}
 	if s.isLarge {
 		<-largeSearches
 	}

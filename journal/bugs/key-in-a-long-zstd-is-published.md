@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestASecretAtTheEndOfALargeMemberIsRefused`. The case failed before, and passes.
 
-**Cost.** The publisher takes that memory for [a large file](small-long-zstd-files-take-the-publisher-gigabytes.md), for up to four at once.
+**Cost.** The publisher takes that memory for [a large file](small-long-zstd-files-take-the-publisher-gigabytes.md).
