@@ -131,7 +131,10 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 	reverted, _ := p.acquire(ctx, undone.Version) // or it has expired
 	then := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: reverted.Tree}
 	hadPackage, hadArchive := false, false // which may be a package, or the run's own artifact
-	for path := range made.AllPaths {      // whose error the next reading meets
+	for path, err := range made.AllPaths {
+		if err != nil {
+			return "", err
+		}
 		isArchive := filename.KindOf(string(path)) == filename.Package && !aLog.MatchString(string(path))
 		if hadPackage, hadArchive = isArchive && filename.IsBuilt(string(path)), hadArchive || isArchive; hadPackage {
 			break

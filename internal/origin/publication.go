@@ -15,6 +15,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
 	"github.com/harborline/slipway/internal/origin/filecheck"
+	"github.com/harborline/slipway/internal/origin/indexguard"
 	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
@@ -110,6 +111,9 @@ func (p *publication) runNew(ctx context.Context, body io.Reader) state.Result {
 		return p.dryRun(ctx)
 	}
 	err := p.prepare(ctx)
+	if errors.Is(err, indexguard.ErrCrowded) {
+		err = p.prepareInItsTurn(ctx)
+	}
 	if errors.Is(err, control.ErrIncomplete) && p.fetchMissing(ctx) {
 		err = p.prepareLarge(ctx)
 	}
@@ -163,6 +167,17 @@ func (p *publication) prepare(ctx context.Context) error {
 	}
 	small, err := p.prepareSmall(ctx)
 	if small || errors.Is(err, control.ErrIncomplete) { // a second look would no longer tell damage from absence
+		return err
+	}
+	return p.prepareLarge(ctx)
+}
+
+// prepareInItsTurn waits for another publish of very many symlinks to end.
+func (p *publication) prepareInItsTurn(ctx context.Context) error {
+	p.slot.release() // that may be of the same publisher
+	idle := p.activity.begin()
+	err := p.draft.judge.Growth.Wait(ctx)
+	if idle(); err != nil {
 		return err
 	}
 	return p.prepareLarge(ctx)

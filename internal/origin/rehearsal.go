@@ -112,7 +112,7 @@ func (p *publication) openRehearsal(ctx context.Context, found state.Stage) {
 	}
 	defer p.activity.begin()()
 	if !found.Precedes(p.replica.head().Version) { // or else more may be known by now of what the recovery lost
-		if ahead := p.leader.preparer.borrow(ctx, found); ahead != nil && !p.isInFuture(ahead.Preparation.Stamp) {
+		if ahead := p.leader.preparer.borrow(ctx, found); ahead != nil && !p.isInFuture(ahead.Stamp) {
 			p.rehearsal, _ = p.carry(ctx, ahead, p.gateway.sequencer.Committed())
 		}
 	}

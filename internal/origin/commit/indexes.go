@@ -148,7 +148,7 @@ func (t *transaction) explainIndexError(err error) error {
 	unavailable, isUnavailable := errors.AsType[*indexguard.UnavailableError](err)
 	switch {
 	case errors.Is(err, indexguard.ErrCrowded):
-		return &control.RetryError{Reason: err.Error()}
+		return fail.As(err, "%w", &control.RetryError{Reason: err.Error()})
 	case errors.Is(err, indexguard.ErrFar):
 		return &manifest.OverlapError{}
 	case isFault && fault.Final:

@@ -475,7 +475,8 @@ func TestNoClientIsSentToAListAheadOfItsWholePool(t *testing.T) {
 		{name: "with a new list", base: "dists/s/source/Sources=Filename:pool/b", send: release + list, want: missing},
 		{name: "with the pool", base: list + "pool/", send: release + "pool/a=", want: "+dists/s/Release +pool/a"},
 		{name: "as declared", base: list + ".slipwaypartial=/pool/", send: release, want: "+dists/s/Release"},
-		{name: "as clients had it before", base: "dists/s/Release=MD5Sum:,_00_0_other dists/s/source/Sources=Filename:pool/b", send: list, want: "~" + name, noPool: name},
+		{name: "or begins to list it", base: list + "dists/s/Release=MD5Sum:,_00_0_other", send: release, want: missing},
+		{name: "as clients had it before", base: "dists/s/Release=MD5Sum:,_00_0_source/Sources.gz dists/s/source/Sources=Filename:pool/b", send: list, want: "~" + name, noPool: name},
 		{name: "a flat one", base: "Sources=Filename:pool/a", send: "Release=MD5Sum:,_00_15_Sources", want: missing},
 	})
 }

@@ -1,8 +1,11 @@
 package indexguard
 
 import (
+	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // A move is large once it has added this fraction of a catalog's limit, which is about 100,000 symlinks.
@@ -16,17 +19,45 @@ var (
 )
 
 // A Growth is one request's claim to make a large move. Only one at a time may, since each holds its catalog until it ends.
-type Growth struct{ holder *atomic.Pointer[Growth] }
+type Growth struct {
+	turn *semaphore.Weighted
+
+	mu     sync.Mutex
+	isHeld bool
+}
 
 // NewGrowth returns one that must be released when its request ends.
-func (g *Guard) NewGrowth() *Growth { return &Growth{&g.growing} }
+func (g *Guard) NewGrowth() *Growth { return &Growth{turn: g.growing} }
 
 func (g *Growth) claim() error {
-	if g == nil || g.holder.CompareAndSwap(nil, g) || g.holder.Load() == g {
+	if g == nil {
 		return nil
 	}
-	return ErrCrowded
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.isHeld = g.isHeld || g.turn.TryAcquire(1); !g.isHeld {
+		return ErrCrowded
+	}
+	return nil
+}
+
+// Wait follows [ErrCrowded], and returns once it is this request's turn. Nobody else may be waiting for the request meanwhile.
+func (g *Growth) Wait(ctx context.Context) (err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.isHeld {
+		err = g.turn.Acquire(ctx, 1)
+	}
+	g.isHeld = err == nil
+	return err
 }
 
 // Release lets another request make one.
-func (g *Growth) Release() { g.holder.CompareAndSwap(g, nil) }
+func (g *Growth) Release() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.isHeld {
+		g.isHeld = false
+		g.turn.Release(1)
+	}
+}

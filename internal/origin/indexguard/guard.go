@@ -71,7 +71,7 @@ type Guard struct {
 
 	tuning
 	catalogBytes int // the most that a request may bring a catalog to
-	growing      atomic.Pointer[Growth]
+	growing      *semaphore.Weighted
 	budget       *budget
 	parsing      keylock.Set[content]
 }
@@ -101,6 +101,7 @@ func New(dir string) *Guard {
 		sums:      newCache[sumKey](keptSums, func(indexfile.ShortSum) int { return 1 }),
 		pairings:  newCache[pairing](keptSums, func(bool) int { return 1 }),
 		shelf:     shelf{dir: dir, spare: map[content]int{}, maxSpare: maxSpareBytes},
+		growing:   semaphore.NewWeighted(1),
 		budget:    newBudget(),
 
 		catalogBytes: maxCatalogBytes,

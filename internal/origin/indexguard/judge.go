@@ -119,7 +119,7 @@ func (r *round) newCheck(now *finder, t task) *check {
 func (c *check) run() error {
 	err := c.judge()
 	if _, isFault := errors.AsType[Fault](err); isFault && c.index.format == indexfile.AptList {
-		unlisted, listErr := c.isUnlisted()
+		unlisted, listErr := c.isUnlisted(c.now)
 		if unlisted {
 			c.excuses.add(&c.excuses.always, c.mark.path)
 		}

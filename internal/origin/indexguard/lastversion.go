@@ -56,6 +56,12 @@ func (c *check) excusesPool(last lastVersion) (bool, error) {
 		return waits, err
 	}
 	waited, err := c.previous.awaitsRelease(c.index)
+	if err == nil && !waited && c.index.format == indexfile.AptList {
+		waited, err = c.isUnlisted(c.previous)
+	}
+	if isUnavailable(err) { // which must not keep the suite from being replaced
+		return true, nil
+	}
 	return !waited, err
 }
 

@@ -204,7 +204,8 @@ func TestRequestsOfManyMarksTakeTurns(t *testing.T) {
 		t.Errorf("a second large one gave %v", err)
 	}
 	testrepo.Must(0, compare(guard.NewGrowth(), "small", 10))
-	first.Release()
+	go first.Release()
+	testrepo.Must(0, second.Wait(t.Context()))
 	testrepo.Must(0, compare(second, "b", 500))
 
 	small := m.set(t, object.ID{}, "file", m.file(""))

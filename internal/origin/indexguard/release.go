@@ -63,13 +63,13 @@ func (l listing) newLists(release *indexfile.List) (names []string) {
 	return names
 }
 
-func (c *check) isUnlisted() (bool, error) {
+func (c *check) isUnlisted(in *finder) (bool, error) {
 	realFolder := func(name string) (string, error) {
-		folder, err := c.now.follow(name)
+		folder, err := in.follow(name)
 		return path.Clean(folder.Path), err
 	}
-	return indexfile.Links(c.after.linksTo).IsUnlisted(c.mark.path, c.index.Bases[0], realFolder, func(dir string) (func(string) bool, error) {
-		l, err := c.now.listingIn(dir)
+	return indexfile.Links(in.linksTo).IsUnlisted(c.mark.path, c.index.Bases[0], realFolder, func(dir string) (func(string) bool, error) {
+		l, err := in.listingIn(dir)
 		if !l.exists {
 			return nil, err
 		}
