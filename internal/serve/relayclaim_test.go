@@ -50,7 +50,8 @@ func TestOnlyAMirrorGoesAheadOfReaders(t *testing.T) {
 			r := must(http.NewRequestWithContext(t.Context(), http.MethodPost, s.url+path, http.NoBody))
 			r.Header.Set(wire.HeaderPass, c.pass)
 			r.Close = true
-			response := must(plainClient.Do(r))
+			response, err := plainClient.Do(r)
+			check(err)
 			check(response.Body.Close())
 			for deadline := time.Now().Add(time.Minute); s.server.port.Open() > 0 && time.Now().Before(deadline); {
 				time.Sleep(time.Millisecond) // bytes are counted after they are sent
