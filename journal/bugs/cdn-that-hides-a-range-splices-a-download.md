@@ -1,6 +1,6 @@
 # A CDN that hides a range splices a download
 
-State: fixed for curl, wget and Wget2 while a mirror of 0.9.0 has the file; otherwise only for wget behind nginx or Varnish 7.1
+State: fixed for curl and wget 1 while a mirror of 0.9.0 has the file; otherwise only for wget behind nginx or Varnish 7.1
 
 **Found by** a model that followed up a lead from reading the redirector.
 
@@ -28,7 +28,7 @@ aria2 refuses that resume too. Wget2 still ends with a wrong file.
 
 **Cost.** A 206 that wasn't asked for is outside RFC 9110. wget tries its refused resume 20 times before it gives up.
 
-**The second fix.** A client that is redirected takes its `Range` to the mirror itself, whatever the CDN did. So wget and Wget2 are now sent there too, and the 206 is only the last resort.
+**The second fix.** A client that is redirected takes its `Range` to the mirror itself, whatever the CDN did. So wget is now sent there too, and the 206 is only the last resort.
 
 - The mark moved from the query into the path, as `/v/N~whole/`. `wget --trust-server-names` would have saved `x.iso?whole`, and CDNs drop queries. The answer is `no-store`.
 - The redirector no longer assumes that a mirror refuses. It tries one resume at the public URL every ten minutes, which rules out mirrors of 0.8.0 and those behind a cache that drops ranges.
@@ -38,6 +38,6 @@ aria2 refuses that resume too. Wget2 still ends with a wrong file.
 **What remains.** `TestKnownWgetBehindACDNIsSafeWithNoSuchMirror` is expected to fail.
 
 - With no such mirror, as in a version's first seconds, wget behind a cache that names itself gets 200. Commercial CDNs couldn't be tried, and one that refused the 206 would fail every new download. Varnish also cuts curl's range from that 200.
-- Other tools are served by the redirector, and curl behind a cache that speaks HTTP/1.1 and adds no header looks direct.
+- Wget2 [was sent there too](wget2-mirrors-no-download-behind-a-proxy.md), which was worse. It and other tools are served by the redirector, and curl behind a cache that speaks HTTP/1.1 and adds no header looks direct.
 
 **What else was weighed.** Refusing wget through any proxy refuses every new download too. Remembering what each address began refuses an honest second download.

@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** Which refreshes are open was only in memory.
 
-**Fix.** No new state: every request for a database already rewrites its pin. If the last pin to be written is under ten minutes old, and of a source ahead of the one that is first asked for, the new process takes that refresh up.
+**Fix.** While a refresh is open, the service keeps it in a small file beside the pins, and a new process reads that.
+
+**A wrong guess.** I first inferred it from the pins' times, to avoid new state. That [mixed parallel refreshes](parallel-pacman-is-mixed-after-its-service-restarts.md).
 
 **Test.** `TestARefreshOutlastsARestartOfTheService`, and the case.
 
-**Cost.** Just after a restart, a program that begins with a later source may get a version that is ten minutes old.
-
-**What remains.** A program with a config of its own has no known order, so its refresh isn't taken up.
+**Cost.** One more synced write for each database but a refresh's last.

@@ -1,6 +1,6 @@
 # rclone can't download a large file at the redirector
 
-State: fixed
+State: no safe fix; a limit, as for any blind resume
 
 **Found by** a model that followed up a lead.
 
@@ -8,10 +8,8 @@ State: fixed
 
 **Cause.** Above 250 MiB rclone fetches several ranges at once. They name no content, so each is a blind resume.
 
-**Fix.** The redirector leaves the length out of its answer to rclone's `HEAD` for such a file. rclone then takes it in one stream.
+**A fix that was undone.** The redirector left the length out of its answer to rclone's `HEAD`, so that `rclone copy` took one stream. But [`rclone mount` then cut the file](rclone-mount-silently-cuts-a-large-file.md), in silence, and the two send the same request.
 
-**Test.** `TestRcloneIsNotToldALengthThatItWouldSplit`, and the case with the real rclone.
+**What else was weighed.** Letting its ranges through would splice a file that is replaced in mid-copy, since a visit moves when all that it has read is asked for again. Allowing them for files that are an hour old would splice on a laptop that sleeps in mid-copy.
 
-**Cost.** rclone lists such a file's size as unknown, and compares only its time. A lower `--multi-thread-cutoff` still gets 412.
-
-**What else was weighed.** Letting rclone's ranges through would splice a file that is replaced in mid-copy, since a visit moves when all that it has read is asked for again. Allowing it for files that are an hour old would splice on a laptop that sleeps in mid-copy.
+A write-once path, `/v/N/` and `--multi-thread-streams 0` all work.

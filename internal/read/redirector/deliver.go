@@ -27,8 +27,6 @@ const (
 	stickFor = time.Hour
 	// checkpointWait is how long a request waits for its version's checkpoint, which a peer's floor may have overtaken.
 	checkpointWait = 3 * time.Second
-	// rcloneSplitsFrom is the lowest default that its --multi-thread-cutoff has had.
-	rcloneSplitsFrom = 250 << 20
 )
 
 var errOldCheckpoint = errors.New("the checkpoint that shows whether this file is write-once has yet to arrive")
@@ -81,7 +79,7 @@ func (d *deliverer) deliver(r *request, from source) error {
 	// A client that is redirected takes a hidden range to the mirror, which can then refuse it.
 	whole := from.entry.Size > 0 && r.mayHideRange() && !d.isLasting(r, from)
 	var holder pool.Holder
-	found := r.isDownload() && (whole || lasting && !r.fromCDN() || !lasting && !r.mayResumeElsewhere())
+	found := r.isDownload() && !r.skipsRedirects() && (whole || lasting && !r.fromCDN() || !lasting && !r.mayResumeElsewhere())
 	if found {
 		holder, found = d.choose(r, from, whole)
 	}
@@ -163,10 +161,6 @@ func (d *deliverer) send(r *request, from source, cacheable bool) error {
 	err := r.SendPath(from.root, r.path)
 	if !cacheable && r.isHead() && serve.IsWget2(r.Request) {
 		// Given the length, "wget2 --chunk-size" keeps the chunks of any file that it has, and asks for a refused one for ever.
-		r.Reply().Header().Del("Content-Length")
-	}
-	if !cacheable && r.isHead() && r.isRclone() && from.entry.Size >= rcloneSplitsFrom {
-		// Given the length, it fetches the file in ranges that don't say which content they belong to.
 		r.Reply().Header().Del("Content-Length")
 	}
 	if from.entry.Kind == manifest.File && r.Sent() > 0 {

@@ -114,7 +114,7 @@ func TestAProxiedDownloadGoesOnlyToAMirrorThatRefusesItsResume(t *testing.T) {
 		s.hideRanges(s.a)
 		s.start()
 		settle()
-		for agent, refusal := range map[string]int{wget: http.StatusPreconditionFailed, "curl/8.0": http.StatusPreconditionFailed, "Wget/2.2.0": http.StatusNotFound} {
+		for agent, refusal := range map[string]int{wget: http.StatusPreconditionFailed, "curl/8.0": http.StatusPreconditionFailed} {
 			for range 10 {
 				link := s.wantStatus(http.StatusFound, "/iso/x.iso", "User-Agent", agent, "Accept", "*/*", "Via", "1.1 cdn").Get("Location")
 				if !strings.HasPrefix(link, s.b.URL+"/") || !strings.HasSuffix(link, "/iso/x.iso") {
@@ -127,6 +127,22 @@ func TestAProxiedDownloadGoesOnlyToAMirrorThatRefusesItsResume(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestWhichWgetIsRedirected(t *testing.T) {
+	const wget2 = "Wget/2.2.0"
+	simulate(t, func(s *site) {
+		s.start()
+		settle()
+		for request, status := range map[[3]string]int{
+			{wget, "Connection", "Keep-Alive"}: http.StatusOK, {wget, "Connection", "keep-alive"}: http.StatusFound,
+			{wget2, "Via", "1.1 cdn"}: http.StatusOK,
+		} {
+			s.wantStatus(status, "/iso/x.iso", "User-Agent", request[0], "Accept", "*/*", request[1], request[2])
+		}
+		s.wantStatus(http.StatusFound, "/v/1/iso/x.iso", "User-Agent", wget2)
+		s.wantBody("one", "/v/1/iso/x.iso", "User-Agent", wget2, "Referer", s.url+"/v/1/iso/")
 	})
 }
 
@@ -168,25 +184,6 @@ func TestAFileThatIsCalledPartialIsNotCompressed(t *testing.T) {
 		got := s.wantStatus(http.StatusPartialContent, "/install.sh", "User-Agent", wget, "Accept", "*/*", "X-Forwarded-For", "192.0.2.7", "Accept-Encoding", "gzip")
 		if got.body != text {
 			t.Errorf("it gives %d bytes in the coding %q", len(got.body), got.Get("Content-Encoding"))
-		}
-	})
-}
-
-func TestRcloneIsNotToldALengthThatItWouldSplit(t *testing.T) {
-	simulate(t, func(s *site) {
-		s.Publish(testrepo.Files{"large.img": strings.Repeat("\x00", 250<<20)}, s.a)
-		s.start()
-		for path, want := range map[string]int64{"/large.img": -1, "/iso/x.iso": 3} {
-			request := must(http.NewRequest(http.MethodHead, s.url+path, nil))
-			request.Header.Set("User-Agent", "rclone/v1.60.1")
-			got, err := s.client.Do(request)
-			if err != nil {
-				t.Fatal(err)
-			}
-			_ = got.Body.Close()
-			if got.StatusCode != http.StatusOK || got.ContentLength != want {
-				t.Errorf("%s gives %d, with the length %d", path, got.StatusCode, got.ContentLength)
-			}
 		}
 	})
 }

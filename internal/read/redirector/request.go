@@ -105,8 +105,6 @@ func (r *request) isProxied() bool {
 	return r.Header["Via"] != nil || r.Header["X-Forwarded-For"] != nil || r.Header["Forwarded"] != nil || r.fromCDN()
 }
 
-func (r *request) isRclone() bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
-
 // checksHash reports whether the client would notice a download that mixes two contents.
 func (r *request) checksHash() bool {
 	return r.client == packageManager && r.kind != filename.EntryPoint
@@ -119,9 +117,9 @@ func (r *request) mayResumeElsewhere() bool {
 
 // mayHideRange reports whether curl or wget seems to ask for a whole file through a proxy. A cache such as nginx's drops a resume's range.
 func (r *request) mayHideRange() bool {
-	isDirectWget := !r.isProxied() && slices.Contains([]string{"Keep-Alive", "Close", "keep-alive"}, r.Header.Get("Connection")) // as it and Wget2 spell them
 	isCurl := strings.HasPrefix(r.UserAgent(), "curl/")
-	isWget := strings.HasPrefix(r.UserAgent(), "Wget/") && r.Header["Accept"] != nil // scripts that borrow its name may want 200
+	isWget := strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Header["Accept"] != nil                             // scripts that borrow its name may want 200
+	isDirectWget := !r.isProxied() && slices.Contains([]string{"Keep-Alive", "Close"}, r.Header.Get("Connection")) // as wget spells them
 	return r.asksForAll() && (isWget && !isDirectWget || isCurl && (r.isProxied() || !r.ProtoAtLeast(1, 1)))
 }
 
@@ -129,6 +127,11 @@ func (r *request) mayHideRange() bool {
 // CDNs, which name themselves, are left out, since one might refuse a partial answer that they haven't asked for.
 func (r *request) refusesWholeAsPart() bool {
 	return strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Header["Via"] == nil && !r.fromCDN()
+}
+
+// skipsRedirects reports whether the client is a recursive Wget2, which follows none to another host, and exits 0.
+func (r *request) skipsRedirects() bool {
+	return serve.IsWget2(r.Request) && r.Header["Referer"] != nil
 }
 
 func (r *request) asksForAll() bool { return !r.isHead() && r.Header["Range"] == nil }

@@ -243,37 +243,25 @@ func (s *libalpmServer) refresh(ctx context.Context, source *libalpmSource, db p
 			wants = append(wants, pacmanDB{other, db.dir, db.architecture}.want())
 		}
 	}
-	later := s.laterSources(source.Name, slices.Clone(names))
+	saved := filepath.Join(s.dbPath, refreshesFile(repo))
 	if s.refreshes[repo] == nil {
-		s.refreshes[repo] = &refreshes{}
-		if version, at := pinnedAhead(wants, source.Name, later); time.Since(at) < longestRefresh {
-			s.refreshes[repo].resume(append([]string{source.Name}, later...), at)
+		s.refreshes[repo] = loadRefreshes(saved)
+		if version := s.refreshes[repo].Version; version != 0 {
 			s.run.chosen[repo] = version
 		}
 	}
 	if pinned, _ := source.folder.Read(db.pinFile()); pinned.Version > s.run.chosen[repo] { // by the wrapper
 		s.refreshes[repo].supersede()
 	}
-	if s.refreshes[repo].ask(source.Name, later, ctx.Value(besideKey{}).(bool), time.Now()) {
+	if s.refreshes[repo].ask(source.Name, s.laterSources(source.Name, names), ctx.Value(besideKey{}).(bool), time.Now()) {
 		delete(s.run.chosen, repo)
 	}
-	return s.run.newest(ctx, source.Source, source.folder, wants)
-}
-
-// pinnedAhead finds a refresh that an earlier process of the service left before a source:
-// the last pin to be written is then that of a source ahead of it. Otherwise the time is zero.
-func pinnedAhead(wants []want, source string, later []string) (version uint64, at time.Time) {
-	var last want
-	for _, w := range wants {
-		if info, err := os.Stat(w.pinFile); err == nil && info.ModTime().After(at) {
-			last, at = w, info.ModTime()
-		}
+	list, err := s.run.newest(ctx, source.Source, source.folder, wants)
+	if err != nil {
+		return list, err
 	}
-	version, _, _ = pinlist.Read(last.pinFile)
-	if version == 0 || last.source.Name == source || slices.Contains(later, last.source.Name) {
-		return 0, time.Time{}
-	}
-	return version, at
+	s.refreshes[repo].Version = list.Version
+	return list, s.refreshes[repo].save(saved)
 }
 
 // laterSources returns those of a repository's sources that pacman's config has after one.

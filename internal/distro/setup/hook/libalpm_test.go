@@ -92,21 +92,13 @@ func TestOneRefreshThroughTheServiceGetsOneVersion(t *testing.T) {
 
 func TestARefreshOutlastsARestartOfTheService(t *testing.T) {
 	simulateService(t, func(t *testing.T, repo *testrepo.Repo, s *libalpmServer, get func(string) (int, string)) {
-		s.configFile = filepath.Join(t.TempDir(), "pacman.conf")
-		var config string
-		for _, name := range []string{"core", "extra"} {
-			section := filepath.Join(s.sourcesDir, name, "section.conf")
-			testrepo.Must(0, os.WriteFile(section, []byte("Include = pin\n"), 0o644))
-			config += "[" + name + "]\nInclude = " + section + "\n"
-		}
-		testrepo.Must(0, os.WriteFile(s.configFile, []byte(config), 0o644))
 		for i, step := range []struct {
 			source, want string
 			after        time.Duration
 		}{
 			{"core", "1", time.Second}, {"extra", "1", time.Minute},
-			{"extra", "3", time.Second}, {"core", "4", time.Second}, {"core", "5", time.Second},
-			{"extra", "6", longestRefresh},
+			{"extra", "3", time.Second}, {"core", "3", time.Second}, // in another order, as parallel requests come
+			{"extra", "5", time.Second}, {"core", "6", longestRefresh + time.Second},
 		} {
 			text := strconv.Itoa(i + 1)
 			repo.Publish(testrepo.Files{"core/x/core.db": text, "extra/x/extra.db": text})
@@ -115,8 +107,6 @@ func TestARefreshOutlastsARestartOfTheService(t *testing.T) {
 			if _, got := get("/" + step.source + "/x/" + step.source + ".db"); got != step.want {
 				t.Errorf("in version %s, %s is %q, not %q", text, step.source, got, step.want)
 			}
-			// The disk's clock isn't simulated.
-			testrepo.Must(0, os.Chtimes(filepath.Join(s.dbPath, s.sources[step.source].PinName()), time.Now(), time.Now()))
 		}
 	})
 }
