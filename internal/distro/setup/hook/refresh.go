@@ -2,7 +2,6 @@ package hook
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -61,8 +60,7 @@ func refreshesFile(repo string) string {
 // loadRefreshes returns what an earlier process of the service left open. A file that can't be read has none.
 func loadRefreshes(file string) *refreshes {
 	var r refreshes
-	text, _ := os.ReadFile(file)
-	if json.Unmarshal(text, &r) != nil {
+	if durable.ReadJSON(file, &r) != nil {
 		return &refreshes{}
 	}
 	return &r
