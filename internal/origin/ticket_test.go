@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/config"
@@ -308,6 +309,7 @@ func timeChangeAtPausedLeader(t *testing.T, stage string, least, most time.Durat
 		records, changes, err := change{Files: files{"g": "second"}}.Build()
 		check(t, err)
 		id := begin(t, client)
+		synctest.Wait() // or a follower may answer that call's probe late, and name the silent leader a second early
 		voter := follower(c)
 		voter.Stop()
 		silence(t, leader)

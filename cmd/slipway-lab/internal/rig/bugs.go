@@ -85,7 +85,7 @@ var bugs = map[string][]edit{
 	// An add-only key may replace files.
 	"ignore-add-only": {{"origin/commit/addonly.go", "control.MayChange", "control.MayAdd"}},
 	// A redirector gives each request the newest version.
-	"end-every-visit": {{"read/redirector/visit/visit.go", "offer Offer, now time.Time) Visit {\n\tif !v.Lasts(now) {\n\t\tv = Visit{", "offer Offer, now time.Time) Visit {\nif true {\nv = Visit{"}},
+	"end-every-visit": {{"read/redirector/visit/visit.go", "v = Visit{Version: max(offer.Version, v.Version), Last: now}", "}\n{\nv = Visit{Version: max(offer.Version, v.Version), Last: now}"}},
 	// Followers that have lost their leader wait 6 s before they stand.
 	"elect-slowly": {{"origin/consensus/replica/election.go", "r.drain()\n\t\tr.election.due = r.soon()", "r.drain()\n\t\tr.election.due = r.soon() + 60"}},
 }
