@@ -81,6 +81,8 @@ func TestABackupsRevisionsKeepTheirIDs(t *testing.T) {
 	d.wantJob("1", "undone undone --stage undone")
 
 	d.sh("slipway stage resume undone; slipway revert $(slipway publish --from-stage undone); slipway stage drop dropped")
-	d.wantExit(2, "was used for undone@1", namedJob+"undone undone --stage undone")
+	d.want("1", namedJob+"undone undone --stage undone")
+	d.wantExit(4, "undone", "slipway stage show undone")
+	d.wantExit(2, "was used for undone@1", namedJob+"undone dropped --stage undone")
 	d.wantJob("1000000002", "dropped dropped --stage dropped")
 }

@@ -84,7 +84,7 @@ func (t *transaction) heedUnseen(ctx context.Context, c manifest.Change, unseen 
 	replaces := isLeaf(held) && held.Same(c.Old) && !held.Same(c.New)
 	switch {
 	case err != nil:
-	case (bringsBack || replaces) && unseen.Revert != 0: // one that a recovery lost has changed no stamp
+	case (bringsBack || replaces && !unseen.Change) && unseen.Revert != 0: // one that a recovery lost has changed no stamp
 		did := "has reverted"
 		if unseen.Unsure {
 			did = "may have reverted"
