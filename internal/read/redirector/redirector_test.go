@@ -608,12 +608,16 @@ func TestARecoveryEndsVisitsAndRefusesAnAptThatHoldsALostRelease(t *testing.T) {
 func TestAptWithoutTheKeyIsToldOfALostRelease(t *testing.T) {
 	simulate(t, func(s *site) {
 		key := testpgp.NewKey()
+		signed := map[string]string{}
 		sign := func(text string) {
 			time.Sleep(time.Minute)
-			s.Publish(testrepo.Files{"a/InRelease": key.ClearSign(text), "a/Release": text, "a/Release.gpg": key.Sign(text, true)}, s.a, s.b)
+			signed[text] = key.ClearSign(text)
+			s.Publish(testrepo.Files{"a/InRelease": signed[text], "a/Release": text, "a/Release.gpg": key.Sign(text, true)}, s.a, s.b)
 		}
+		s.Publish(testrepo.Files{"c/Release": "abandoned", "c/Release.gpg": key.Sign("abandoned", true)}, s.a, s.b)
+		time.Sleep(time.Minute)
 		alone := key.ClearSign("alone")
-		s.Publish(testrepo.Files{"b/InRelease": alone, "b/Release": "alone", "b/Release.gpg": key.Sign("alone", false)}, s.a, s.b)
+		s.Publish(testrepo.Files{"c/InRelease": alone, "b/InRelease": alone, "b/Release": "alone", "b/Release.gpg": key.Sign("alone", false)}, s.a, s.b)
 		s.Publish(testrepo.Files{"a/Release": "kept"}, s.a, s.b)
 		sign("kept")
 		kept := s.Head
@@ -627,12 +631,11 @@ func TestAptWithoutTheKeyIsToldOfALostRelease(t *testing.T) {
 		s.wantStatus(http.StatusConflict, "/a/Release", append(as(1), "If-Modified-Since", lost)...)
 		s.wantBody("kept", "/a/Release", as(2)...)
 		s.wantBody(alone, "/b/InRelease", as(2)...)
-		s.wantStatus(http.StatusOK, "/a/InRelease")
+		s.wantBody(alone, "/c/InRelease", as(2)...)
+		s.wantBody(signed["kept"], "/a/InRelease")
 		sign("again")
 		settle()
-		if got := s.wantStatus(http.StatusOK, "/a/InRelease", as(3)...); !strings.Contains(got.body, "\nagain\n") {
-			t.Errorf("once it is signed again, InRelease is %q", got.body)
-		}
+		s.wantBody(signed["again"], "/a/InRelease", as(3)...)
 	})
 }
 

@@ -102,6 +102,12 @@ func TestJudge(t *testing.T) {
 		{"a reverted change is refused", "", func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/5.1", "b") }},
 		{"another change is taken for it", judge.ClearErrors, func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/5.1", "a") }},
 		{"it is refused before its revert", judge.ClearErrors, func(s *story) { revertDeletion(s); takeForRerun(s, 3, "lab/5.1", "b") }},
+		{"a revert is taken for a reverted one", judge.ClearErrors, func(s *story) {
+			revertDeletion(s)
+			s.publish(at(3.3, 3.4), "lab/5.1", ok, 5, nil, nil).Revert = 4
+			s.land("lab/5.1")
+			s.publish(at(3.5, 3.6), "lab/6.1", history.Other, 0, nil, nil).Error = "this key published these very changes"
+		}},
 		{"its own retry is refused", judge.ClearErrors, func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/3.3", "b") }},
 		{"someone else's version", "", func(s *story) { s.land("other"); s.read(3, "c", newest, 4, ok, files{"a": "a2"}) }},
 		{"acknowledged and lost", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"c": "c4"}) }},

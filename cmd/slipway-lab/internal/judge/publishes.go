@@ -64,7 +64,7 @@ func (t *trial) checkPublishes() {
 // repeatsReverted reports whether an attempt was rightly taken for a rerun: another change had asked for just the same,
 // and was reverted. A retry of a change that has landed, as own, must be given that version.
 func (t *trial) repeatsReverted(p *history.Publish, own *version) bool {
-	if !p.TakenForRerun() || own != nil && own.madeBy.Start < p.Start {
+	if !p.TakenForRerun() || len(p.New) == 0 || own != nil && own.madeBy.Start < p.Start {
 		return false
 	}
 	return slices.ContainsFunc(t.versions.list, func(v *version) bool {
