@@ -31,3 +31,51 @@ The same model read every test that lost or changed a line after `cb1405f5`, but
 | `TestAMirrorThatFallsSilent…`, which no longer holds an election to 2.5 s | Unchanged. The election that failed it had three rounds of votes, which random timeouts allow, so that limit can only be flaky. The promised 5 s is held there and by the judge. |
 | The dying mirror's rows for apt | They avoid apt's own race, which no server can prevent. `setup` and the guide now set `Retries::Delay`, which is one row's setting. |
 | The judge's 5 s, less hiccups | Unchanged: it reports each excused stall. Far nodes still miss the limit at times, which is a known issue. |
+
+## The cures of flakes
+
+Another model read those of [the hunt](steady-tests.md#the-hunt-before-090), and one that nobody had listed. None is weaker.
+
+| Test | Verdict |
+|---|---|
+| `TestAMirrorThatCannotFetchALostPack…` | As strict. Its new wait takes no simulated time. |
+| `TestAStarvedHolderGivesUp…` | Stricter: 12 s, not 20, at the same rates. The test that shares its helper has the same limits. |
+| `TestTheCacheYieldsToTheRestOfTheHeap…` | As strict. Only its baseline changed, and can only be lower. |
+| `TestDnfPassesOverAForgedIndex` | As strict. It could have passed by never asking the forger, so that was logged: both dnfs took the forged index in 5 runs of 5. |
+| `TestACacheFetchesAnUnchangedPackageOnce` | The same counts. It no longer shows that `setup` finds a cache that nobody names, which wasn't its subject. |
+| `TestARevocationThatNeverLanded…` | The same steps, apart from other tests |
+| `TestNoBundleHasAFileThatIsTakenDown` | As strict: it now asks for the push, as the origin does. The bundle has two checks, of the orders and of the store. The test fails with both taken out, but not with the first alone. |
+
+## After `b1f1f9d6`
+
+That model also read every test that lost or changed a line since then. The same kinds are left out as above.
+
+| Test | Verdict |
+|---|---|
+| `TestAptWithoutTheKeyIsToldOfALostRelease` | **Weaker:** one body was no longer compared, another only in part, and the suite with an abandoned `Release` had gone. All three are back. |
+| The judge's `repeatsReverted`, and the lab's `insist` | [Rightly looser](bugs/new-deletion-is-taken-for-a-reverted-one.md): the refusal is the manual's, and the wait still counts. It had **one gap**. A revert lists no files, so it equalled any other revert, and such a refusal of it was excused. That is closed, with a row. The rule doesn't compare keys, or the version that the message names. |
+| The lab takes 302 for success | No weaker: only the redirectors' readers stop at a redirect. `Refused` is only for jobs' keys, and is judged both ways. |
+| The cases `second-apt-source-freezes-first` and `unpinned-keeps-dropped-inrelease` | As strict. Each gains one `.slipwaypartial` for packages that it never had, and passes. The second still shows its fault on 0.4.0. Unchanged, it can't set up, so a user with such an archive needs the same step. |
+| `TestHeartbeatsEndTheDoubt…` | Follows the design: it takes two heartbeats, not one. It is stricter about the first, and has a slow clock. |
+| `TestAPeerThatKeepsFailingIsReplacedAsAWitness` | Follows the design: it has two other peers, in any order, at the same times. `TestAMirrorWhosePeersHaveGone…` has the lone one, which now takes longer. |
+| `TestNodesThatStartInTheFutureDateNoFileThere` | Stricter: 5 s and not an hour, at three offsets. The refusal that it wanted has left the product. |
+| `TestOnlyPackagesComeBackFromRetainedVersions` | As exact. The added mirror has the same bytes in another version. |
+| `TestEveryFormOfAnIndexCounts` | Two rows had plain text named `.xz`, which is now refused. They pair a plain list with a `.gz`, so no row lands two compressed forms. |
+| `TestAnIndexThatCouldBeReadStillCanBe` | Stricter: a database that can't be read is refused |
+| `TestAResponseKeepsItsClassToItsLastByte` | As strict, in the class that a request with no pass now has |
+
+Four tests that were expected to fail were replaced by ones that ask for less. None had ever passed.
+
+| Was | Now |
+|---|---|
+| A bare apt list doesn't land ahead of its pool | It lands, and the `Release` that would lead clients to it is refused |
+| Small requests queue for the CPU, each on a new connection | Only a run on one connection does |
+| Sockets fit their memory, by arithmetic | A real socket may hold half as much again as its share |
+| Wget behind a CDN is never spliced | It is tried until a mirror takes the download. `TestKnownWgetBehindACDNIsSafeWithNoSuchMirror` has the rest. |
+
+The reader changed three tests itself, and nobody has checked those.
+
+| Test | Change |
+|---|---|
+| `TestABackupsRevisionsKeepTheirIDs` | A backup now has the request's digest, so the rerun of a reverted job gets its old revision, as it does with the log, and not exit 2. The test wants that number, nothing staged, and exit 2 for other files under that id. |
+| `TestAPublishWhoseLeaderPauses…`, both | They let the first call's probes end before the fault, in no simulated time. [The limits are the same.](steady-tests.md#the-last-fixes-before-090) |

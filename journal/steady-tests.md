@@ -207,3 +207,11 @@ The first run in that order took 17.6 minutes and 262 of processor time, on a ma
 In the next run, again beside other work, `e2e` took 241 s and not 318, and the redirector's package 199 and not 402. The mirror's still took 476, and which of its processes was last wasn't seen.
 
 We had taken the model of stages for the longest part. The last to end was a hand with the model of landings, whose 16 histories shared one thread, and began late. Each seed's four now have a process, and start first. That hasn't been timed.
+
+## The last fixes before 0.9.0
+
+One run of CI had five failures. Four came every time, from changes whose authors had run only the nearest tests. One of those was the product's: a landing's refusal for a revert came ahead of its conflicts, and so named only one path.
+
+The fifth was `TestAPublishWhoseLeaderPausesAsksItWhileItWaits`, which took 3 s where it demands 4. The log showed an end just 4 s after the leader fell silent, a second before the publish began.
+The call that fetched the ticket had probed every node, and returned at the leader's answer. A follower got its probe after the fault, and named the absent leader. So the client asked that one early, which is right.
+With each probe made to yield the processor at random, it failed 13 runs of 40, each at 3 s. The test now lets those probes end first, and passes 40 of 40.
