@@ -134,3 +134,34 @@ func TestKnownADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *t
 	rerun := d.sh("slipway publish --delete old --base 1000000001 --state other >&2 || echo refused")
 	testbug.Known(t, "recovery-forgets-which-jobs-were-reverted", unless(rerun, "refused"))
 }
+
+func TestAJobFromBeforeARecoveryUndoesNoLaterRevert(t *testing.T) {
+	const staged = "staged() { mkdir -p $1; echo bad >$1/staged; slipway publish $1 --stage s --key ci.key --state $1.state; }; "
+	d := newDisaster(t)
+	d.sh(rerunScripts + staged + "slipway grant publisher ci -o ci.key; slipway stage open s; staged first; slipway backup saved; plain job 1")
+	recoverAt := func(head int, backup string) {
+		d.awaitLatest(d.mirror, head)
+		d.loseDisk()
+		d.recover(true, "holds the content of version", "--backup "+backup+" --mirror http://"+d.mirror)
+		d.origin.Nodes[0].Start()
+		d.sh("slipway grant resume ci")
+	}
+	recoverAt(2, "saved")
+	d.sh(rerunScripts + "plain other 1000000001; slipway revert 2; slipway stage resume s; slipway revert $(slipway publish --from-stage s)")
+	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 1000000005")
+	d.wantExit(1, "which was reverted", staged+"staged second")
+	d.sh("slipway backup again")
+	recoverAt(1000000005, "again")
+	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 2000000001")
+}
+
+func TestARecoveryHoldsALargeRevertAgainstNoOtherJob(t *testing.T) {
+	const flip = "flip() { mkdir $1; echo $2 >$1/status; slipway publish $1 --overwrite --state $1.state; }; "
+	d := newDisaster(t)
+	d.sh(flip + "flip a closed; flip b open; slipway backup saved; mkdir many; touch many/{1..101}; slipway publish many --base 3; slipway revert 4")
+	d.awaitLatest(d.mirror, 5)
+	d.loseDisk()
+	d.recover(true, "holds the content of version 5", "--backup saved --mirror http://"+d.mirror)
+	d.origin.Nodes[0].Start()
+	d.want("1000000002", flip+"flip c closed")
+}

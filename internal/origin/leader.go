@@ -44,7 +44,7 @@ type leaderState struct {
 	successor    atomic.Uint64 // the last that was named
 	asked        sync.Map      // by an old node's address, whether landings need wait for it no longer
 
-	unloggedReverts unloggedReverts
+	unloggedReverts atomic.Pointer[unloggedReverts]
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.

@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
@@ -14,15 +13,30 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 )
 
-// A recovery may take a job and its revert from mirrors, which don't say whose job it was. Unless a lasting
+// A recovery may take a job from mirrors, which don't say whose it was. Unless a lasting
 // key's id tells, its rerun is then known by what it does: it puts back just what the revert took away.
 
-// unloggedReverts keeps [state.State.UnloggedReverts] for a term.
+// unloggedReverts are [state.State.UnloggedReverts] as of a count of reverted paths.
 type unloggedReverts struct {
-	once sync.Once
+	count uint64
 	// versions made them, by [checkpoint.ShortHash] of a path.
 	versions map[uint64][]uint64
 	last     uint64
+}
+
+func (p *publication) unloggedReverts() *unloggedReverts {
+	return view(p.replica, func(s *state.State) *unloggedReverts {
+		reverts, count := p.leader.unloggedReverts.Load(), s.Checkpoint().RevertedCount()
+		if reverts != nil && reverts.count == count {
+			return reverts
+		}
+		reverts = &unloggedReverts{count: count, versions: map[uint64][]uint64{}}
+		for _, r := range s.UnloggedReverts() {
+			reverts.versions[r.Path], reverts.last = append(reverts.versions[r.Path], r.Version), max(reverts.last, r.Version)
+		}
+		p.leader.unloggedReverts.Store(reverts)
+		return reverts
+	})
 }
 
 // refuseUnloggedRerun returns a [commit.Refusal] if the step from one tree to another undoes such a revert.
@@ -30,18 +44,16 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 	if (p.Name != "" && p.shared == "") || p.FromStage.Name != "" {
 		return nil
 	}
-	reverts := &p.leader.unloggedReverts
-	reverts.once.Do(func() {
-		reverts.versions = map[uint64][]uint64{}
-		for _, r := range view(p.replica, (*state.State).UnloggedReverts) {
-			reverts.versions[r.Path], reverts.last = append(reverts.versions[r.Path], r.Version), max(reverts.last, r.Version)
-		}
-	})
+	reverts := p.unloggedReverts()
 	if _, retained := p.replica.root(reverts.last - 1); reverts.last == 0 || !retained {
 		return nil
 	}
-	if err := p.takeDigest(ctx); err != nil || (p.Name == "" && p.digest != "" && p.findReverted().IsUndone()) { // of which checkNew knows more
+	if err := p.takeDigest(ctx); err != nil {
 		return err
+	}
+	var known state.Reverted // which checkNew refuses, and can say more of
+	if p.Name == "" && p.digest != "" {
+		known = p.findReverted()
 	}
 	nodes := commit.Retained(p.replica.store.Nodes())
 	for c, err := range manifest.Diff(ctx, nodes, before, after) {
@@ -50,6 +62,9 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 		}
 		if c.New.Kind != manifest.File || filename.KindOf(c.Path) == filename.HashedIndex { // one deletion looks like any other
 			continue
+		}
+		if known.Covers(c) {
+			return nil
 		}
 		for _, version := range slices.Concat(reverts.versions[checkpoint.ShortHash(c.Path)], reverts.versions[checkpoint.AnyPath]) {
 			if p.undoes(ctx, version, c) {
@@ -61,15 +76,15 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 	return nil
 }
 
-// undoes reports whether a change gives its path what that had just before a version changed it. It can't tell once that has expired.
+// undoes reports whether a change gives its path the file from before the recovery that a version took away. It can't tell once that has expired.
 func (p *publication) undoes(ctx context.Context, version uint64, c manifest.Change) bool {
-	had := func(version uint64) bool {
-		root, retained := p.replica.root(version)
-		if !retained {
-			return false
+	find := func(version uint64) (entry manifest.Entry) {
+		if root, retained := p.replica.root(version); retained {
+			entry, _ = manifest.Tree{Nodes: p.replica.store.Nodes(), Root: root.Tree}.Find(ctx, c.Path) // or it has just expired
 		}
-		entry, err := manifest.Tree{Nodes: p.replica.store.Nodes(), Root: root.Tree}.Find(ctx, c.Path)
-		return err == nil && entry.Same(c.New)
+		return entry
 	}
-	return had(version-1) && !had(version)
+	recovered := view(p.replica, func(s *state.State) int64 { return s.Checkpoint().RecoveredAt(s.Head().Version) })
+	taken := find(version - 1)
+	return taken.Same(c.New) && taken.Stamp <= recovered && !find(version).Same(c.New)
 }

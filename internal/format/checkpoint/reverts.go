@@ -27,6 +27,9 @@ func (d *Draft) AddReverted(r Reverted) {
 	d.push(reverted, binary.BigEndian.AppendUint64(binary.AppendUvarint(nil, r.Version), r.Path))
 }
 
+// RevertedCount returns how many paths were ever added.
+func (c *Checkpoint) RevertedCount() uint64 { return asNumber(c.table().get(reverted.key())) }
+
 // Reverted returns the latest, oldest first. Releases before 0.9.0 noted none.
 func (c *Checkpoint) Reverted() []Reverted {
 	all, _ := readRing(c.table(), reverted, func(in *reader) Reverted { // no origin signs one that can't be read

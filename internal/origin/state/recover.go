@@ -136,6 +136,9 @@ func (s *State) recover(r Recover, now time.Time) error {
 		return err
 	}
 	s.restoreRequests(r)
+	if s.AtVersion9() {
+		s.noteUnlogged(r, logHead)
+	}
 	s.restoreOldIDs(r, logHead, logged)
 	s.restoreStagedNames()
 	if !s.AtVersion7() { // which took stamps for the time, though they can run ahead
@@ -228,7 +231,7 @@ func (s *State) restoreRequests(r Recover) {
 			q.restore(id, decision{Version: numberOf(id.Version), Made: id.Made})
 		}
 	}
-	q.restoreDigests(r.Unmirrored.Digests, numberOf)
+	s.restoreDigests(r.Unmirrored.Digests, numberOf)
 }
 
 // SurvivedRecoveries reports whether every recovery since a version has kept its number and all its files.

@@ -40,6 +40,8 @@ type requests struct {
 	PrunedBefore uint64 `json:"pruned_before,omitempty"`
 	// Missed has the version that each of some names made, in a history that a recovery lost. It needs [Version9].
 	Missed map[string]uint64 `json:"missed,omitempty"`
+	// Unlogged needs it too.
+	Unlogged Unlogged `json:"unlogged,omitempty"`
 
 	byDigest map[string]*decision
 }

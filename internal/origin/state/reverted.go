@@ -65,7 +65,7 @@ func (r *decision) isIdle() bool {
 type Reverted struct {
 	Version uint64
 	Folders []control.Path
-	// paths have been reverted since, before a recovery that may not know of which version.
+	// paths have been reverted since, in [Unlogged] versions, which don't say what they undo.
 	paths map[uint64]bool
 }
 
@@ -74,7 +74,7 @@ func (r Reverted) IsUndone() bool { return len(r.Folders)+len(r.paths) > 0 }
 
 // Covers reports whether a change may touch what has been undone.
 func (r Reverted) Covers(c manifest.Change) bool {
-	if len(r.paths) > 0 && (r.paths[checkpoint.AnyPath] || r.paths[checkpoint.ShortHash(c.Path)]) {
+	if len(r.paths) > 0 && r.paths[checkpoint.ShortHash(c.Path)] {
 		return true
 	}
 	return slices.ContainsFunc(r.Folders, func(folder control.Path) bool {
@@ -100,13 +100,12 @@ func (s *State) JobHasLanded(by credential.Identity, name string) bool {
 
 func (s *State) revertOf(r *decision, ring func() []checkpoint.Reverted) Reverted {
 	found := Reverted{Version: r.madeVersion(), Folders: r.Reverted}
-	epoch := trust.Epoch(s.Head().Version)
-	if found.Version == 0 || len(found.Folders) > 0 || trust.Epoch(found.Version) == epoch {
+	if found.Version == 0 || len(found.Folders) > 0 || trust.Epoch(found.Version) == trust.Epoch(s.Head().Version) {
 		return found
 	}
 	found.paths = map[uint64]bool{}
 	for _, path := range ring() {
-		if path.Version > found.Version && trust.Epoch(path.Version) < epoch {
+		if path.Version > found.Version && path.Path != checkpoint.AnyPath && s.Requests.Unlogged.has(path.Version) {
 			found.paths[path.Path] = true
 		}
 	}

@@ -1,8 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/trust"
@@ -11,65 +13,95 @@ import (
 
 // A SavedDigest is what tells a request's rerun from a new request once its version is reverted. No checkpoint has room for that.
 type SavedDigest struct {
-	// These are as in a decision. Version is the one that first had its changes.
-	Version  uint64         `json:"v"`
-	Digest   string         `json:"digest"`
-	Job      string         `json:"job,omitempty"`
-	Reverted []control.Path `json:"reverted_in,omitempty"`
+	// These are as in a decision. Version is the one that first had its changes, or else Staged has them.
+	Version  uint64                `json:"v,omitempty"`
+	Staged   control.StageRevision `json:"staged,omitzero"`
+	Digest   string                `json:"digest"`
+	Job      string                `json:"job,omitempty"`
+	Reverted []control.Path        `json:"reverted_in,omitempty"`
 }
+
+func (r *decision) saved() SavedDigest {
+	saved := SavedDigest{Version: r.madeVersion(), Digest: r.Digest, Job: r.Job, Reverted: r.Reverted}
+	if r.awaitsLanding() {
+		saved.Staged = *r.Staged
+	}
+	return saved
+}
+
+func (d SavedDigest) key() string { return fmt.Sprint(d.Version, " ", d.Staged, " ", d.Digest) }
 
 // savedDigests returns those of the latest requests, oldest first.
 func (q *requests) savedDigests() (saved []SavedDigest) {
 	for _, r := range q.Decisions {
-		if r.Digest != "" && r.madeVersion() != 0 && !r.isIdle() && r.Refusal == nil {
-			saved = append(saved, SavedDigest{r.madeVersion(), r.Digest, r.Job, r.Reverted})
+		if r.Digest != "" && r.Made && !r.isIdle() && r.Refusal == nil {
+			saved = append(saved, r.saved())
 		}
 	}
 	return saved
 }
 
-// UnloggedReverts returns those from before the last recovery that are later than any log or backup that it had,
-// and of which the version before is retained.
-func (s *State) UnloggedReverts() []checkpoint.Reverted {
-	if s.Requests.UnloggedBefore == 0 {
-		return nil
-	}
-	var logged uint64
-	for _, r := range s.Requests.Decisions {
-		if r.Name == "" && r.Digest != "" && trust.Epoch(r.madeVersion()) < s.Requests.UnloggedBefore { // which no checkpoint has
-			logged = max(logged, r.madeVersion())
-		}
-	}
-	return slices.DeleteFunc(s.checkpoint.Reverted(), func(r checkpoint.Reverted) bool {
-		_, retained := s.Root(r.Version - 1)
-		return !retained || r.Version <= logged || trust.Epoch(r.Version) >= s.Requests.UnloggedBefore
-	})
-}
-
 // restoreDigests takes in a backup's, whose versions have kept their numbers unless numberOf gives others.
-func (q *requests) restoreDigests(saved []SavedDigest, numberOf func(uint64) uint64) {
-	type request struct {
-		version uint64
-		digest  string
-	}
-	known := map[request][]*decision{}
+func (s *State) restoreDigests(saved []SavedDigest, numberOf func(uint64) uint64) {
+	q := &s.Requests
+	known := map[string][]*decision{}
 	for _, r := range q.Decisions {
-		at := request{r.madeVersion(), r.Digest}
-		known[at] = append(known[at], r)
+		key := r.saved().key()
+		known[key] = append(known[key], r)
 	}
 	for _, d := range saved {
-		at := request{numberOf(d.Version), d.Digest}
-		if len(known[at]) == 0 {
-			known[at] = []*decision{{ID: digest("", "restored", fmt.Sprint(at)), Version: at.version, Made: true, Digest: d.Digest}}
-			q.add(known[at][0])
+		restored := &decision{Version: s.Head().Version, Made: true, Digest: d.Digest}
+		if d.Version != 0 {
+			restored.Version = numberOf(d.Version)
+		} else if _, kept := s.Staged.revision(d.Staged); kept {
+			restored.Staged, restored.Counts = &d.Staged, Counts{1} // so that it isn't idle
+		} else {
+			continue
 		}
-		for _, r := range known[at] {
-			if d.Job != "" {
-				r.Job = d.Job
-			}
+		key := restored.saved().key()
+		if len(known[key]) == 0 {
+			restored.ID, known[key] = digest("", "restored", key), []*decision{restored}
+			q.add(restored)
+		}
+		for _, r := range known[key] {
+			r.Job = cmp.Or(d.Job, r.Job)
 			if len(d.Reverted) > 0 {
 				r.Reverted = d.Reverted
 			}
 		}
 	}
+}
+
+// Unlogged are the numbers of the versions, kept or lost, whose requests no log or backup gave to a recovery.
+type Unlogged []versionRange
+
+func (u Unlogged) has(version uint64) bool {
+	return slices.ContainsFunc(u, func(r versionRange) bool { return r.First <= version && version <= r.Last })
+}
+
+// noteUnlogged follows a recovery's first version.
+func (s *State) noteUnlogged(r Recover, logHead uint64) {
+	logged := r.Recorded.Head
+	if len(r.Unmirrored.Digests) == 0 { // as in a backup of release 0.8.0
+		logged = min(logged, logHead)
+	}
+	q := &s.Requests
+	q.Unlogged = slices.Concat(q.Unlogged, without(r.Unmirrored.Unlogged, q.Unlogged), Unlogged{{logged + 1, s.Head().Version - 1}})
+}
+
+// UnloggedReverts returns those that may have undone an unlogged version, and of which the version before is retained.
+// They are unlogged themselves, or came in the week after a recovery that kept such versions.
+func (s *State) UnloggedReverts() []checkpoint.Reverted {
+	if len(s.Requests.Unlogged) == 0 {
+		return nil
+	}
+	keys := s.chain.Latest()
+	return slices.DeleteFunc(s.checkpoint.Reverted(), func(r checkpoint.Reverted) bool {
+		before, retained := s.Root(r.Version - 1)
+		follows := func(u versionRange) bool {
+			recovered := s.checkpoint.Recovery(trust.Epoch(u.Last + 1)).Stamp
+			return r.Version > u.Last && keys.Before(u.Last+1) >= u.First && InLateWindow(recovered, time.Unix(before.Stamp, 0))
+		}
+		return !retained || (!s.Requests.Unlogged.has(r.Version) && !slices.ContainsFunc(s.Requests.Unlogged, follows))
+	})
 }

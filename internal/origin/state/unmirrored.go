@@ -19,6 +19,7 @@ type Unmirrored struct {
 	// These are kept from [Version9] on too.
 	OrderedPaths []OrderedPath `json:"ordered_paths,omitempty"`
 	Digests      []SavedDigest `json:"digests,omitempty"`
+	Unlogged     Unlogged      `json:"unlogged,omitempty"`
 	// MissedIDs has the version that each of some names made, in a history that a recovery lost.
 	MissedIDs map[string]uint64 `json:"missed_ids,omitempty"`
 }
@@ -30,7 +31,7 @@ var UnmirroredKinds = map[refs.Kind]string{refs.Record: "the audit log", refs.St
 func (s *State) Unmirrored() Unmirrored {
 	return Unmirrored{
 		Record: s.RecordSoFar(), Stages: s.Staged, Unlisted: s.unlistedKeys(), LeftBehind: s.LeftBehind, Returns: s.Returns,
-		OrderedPaths: slices.Clip(s.OrderedPaths), Digests: s.Requests.savedDigests(), MissedIDs: maps.Clone(s.Requests.Missed),
+		OrderedPaths: slices.Clip(s.OrderedPaths), Digests: s.Requests.savedDigests(), Unlogged: s.Requests.Unlogged, MissedIDs: maps.Clone(s.Requests.Missed),
 	}
 }
 

@@ -18,6 +18,7 @@ func (d *decision) mergeDigests() {
 		latest = a
 		descent := d.descentFrom(a.Versions)
 		isGivenUp := func(saved state.SavedDigest) bool { return descent.Of(saved.Version) == state.Dropped }
+		d.plan.Unmirrored.Unlogged = a.Unmirrored.Unlogged
 		d.plan.Unmirrored.Digests = slices.DeleteFunc(slices.Clone(a.Unmirrored.Digests), isGivenUp)
 	}
 }
