@@ -34,6 +34,11 @@ Reading the change again showed that such a leader would have begun its duties j
 
 The check also found [an older hole](fitting-mark-shows-one-version-less.md). It leaves out a node that returns to a machine where its mark is still good, which answers until a peer objects, as before.
 
+A second reader asked whether a leader that won with a bare majority could later pass for unproven. It can't: a boot that stops being proven takes a new id, and a peer accepts no ended boot again.
+The simulator now checks the term of every such election, which fails without the test of the leader's word.
+
+With [three real nodes](../experiments/cases-0.9/power-cut-beside-a-full-node), a publish landed 79 s after the cut. On 0.8.0 it gave up after 100 s.
+
 On new seeds, 600 histories of power cuts broke nothing, and nor did the other kinds of random history with `-seeds 600`.
 `slipway-lab faults` is too short to reach the 75 s, so it checks only that nothing else has changed. Of its seeds 930101 to 930104 the last [stalled for another reason](clock-step-while-a-node-is-down-ends-its-mark.md).
 

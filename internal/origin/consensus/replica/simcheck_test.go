@@ -8,6 +8,8 @@ type history struct {
 	hashes  map[uint64]uint64 // of the state machine, by index
 	leaders map[uint64]uint64 // boot ids, by term
 	expired map[uint64]bool   // objects
+	// unanimous has the terms whose leader was unproven when it won, and so needed every vote.
+	unanimous map[uint64]bool
 
 	newestCommit, commitTerm uint64 // the term is that of the first node to know
 	newestApplied            uint64
@@ -22,7 +24,7 @@ type history struct {
 func newHistory() history {
 	return history{
 		terms: map[uint64]uint64{}, hashes: map[uint64]uint64{}, leaders: map[uint64]uint64{},
-		expired: map[uint64]bool{},
+		expired: map[uint64]bool{}, unanimous: map[uint64]bool{},
 	}
 }
 
@@ -95,7 +97,14 @@ func (n *node) check(membersBefore []member) {
 	if r.machine.applied > n.membersIndex {
 		n.membersIndex, n.newestMembers = r.machine.applied, r.members()
 	}
+	if due := r.proof.mandate.due; due != 0 && due != n.mandateDue && !n.unanimous[r.hard.Term] {
+		violated("node %d takes a mandate from term %d, whose leader needed only a majority", n.ID, r.hard.Term)
+	}
+	n.mandateDue = r.proof.mandate.due
 	if r.leaderState != nil {
+		if _, known := n.leaders[r.hard.Term]; !known {
+			n.unanimous[r.hard.Term] = !r.proven()
+		}
 		if !agree(n.leaders, r.hard.Term, r.boot) {
 			violated("term %d has two leaders", r.hard.Term)
 		}

@@ -38,6 +38,7 @@ type node struct {
 	owedProof            bool   // it was proven when it stopped, and has lost nothing
 	everHeld, heldProven uint64 // the highest index in any boot, and while proven
 	shown                uint64 // the highest index that readers could see, in any boot
+	mandateDue           int64  // at the last check
 	fetches              int
 }
 

@@ -42,6 +42,7 @@ func (r *Replica) tickMandate() {
 }
 
 // electedByAll reports whether this boot has helped to elect the present leader, and that took every voter.
+// A boot never takes back that it is proven, so one that sends entries as unproven was so when it won.
 func (r *Replica) electedByAll() bool {
 	if r.leaderState != nil {
 		return !r.alone() // a boot with no mandate, whose log is not current, has never been proven
