@@ -224,6 +224,7 @@ func (s *State) restoreRequests(r Recover) {
 			*request = decision{ID: request.ID, Refusal: &control.Failure{Message: "the request was lost when the origin was recovered"}}
 		}
 	}
+	logged := q.count()
 	for _, id := range r.IDs {
 		if id.Doubtful {
 			q.restore(id, decision{Version: id.Version, Refusal: doubtOf(id.Version)})
@@ -231,7 +232,9 @@ func (s *State) restoreRequests(r Recover) {
 			q.restore(id, decision{Version: numberOf(id.Version), Made: id.Made})
 		}
 	}
-	s.restoreDigests(r.Unmirrored.Digests, numberOf)
+	if s.AtVersion9() {
+		s.restoreDigests(r.Unmirrored.Digests, logged, numberOf)
+	}
 }
 
 // SurvivedRecoveries reports whether every recovery since a version has kept its number and all its files.

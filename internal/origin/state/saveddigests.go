@@ -42,8 +42,11 @@ func (q *requests) savedDigests() (saved []SavedDigest) {
 }
 
 // restoreDigests takes in a backup's, whose versions have kept their numbers unless numberOf gives others.
-func (s *State) restoreDigests(saved []SavedDigest, numberOf func(uint64) uint64) {
+// They go among the decisions that were restored since count returned logged, so that the oldest are forgotten first.
+func (s *State) restoreDigests(saved []SavedDigest, logged uint64, numberOf func(uint64) uint64) {
 	q := &s.Requests
+	first := max(logged, q.Forgotten) - q.Forgotten
+	added := slices.Clone(q.Decisions[first:])
 	known := map[string][]*decision{}
 	for _, r := range q.Decisions {
 		key := r.saved().key()
@@ -61,7 +64,7 @@ func (s *State) restoreDigests(saved []SavedDigest, numberOf func(uint64) uint64
 		key := restored.saved().key()
 		if len(known[key]) == 0 {
 			restored.ID, known[key] = digest("", "restored", key), []*decision{restored}
-			q.add(restored)
+			added = append(added, restored)
 		}
 		for _, r := range known[key] {
 			r.Job = cmp.Or(d.Job, r.Job)
@@ -69,6 +72,11 @@ func (s *State) restoreDigests(saved []SavedDigest, numberOf func(uint64) uint64
 				r.Reverted = d.Reverted
 			}
 		}
+	}
+	slices.SortStableFunc(added, func(a, b *decision) int { return cmp.Compare(a.Version, b.Version) })
+	q.Decisions = q.Decisions[:first]
+	for _, r := range added {
+		q.add(r)
 	}
 }
 
