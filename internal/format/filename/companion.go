@@ -4,6 +4,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 var (
@@ -25,5 +26,16 @@ func endsADownload(extension string) bool {
 	return slices.Contains(images, extension) || slices.Contains(compressors, extension) || slices.Contains(archives, extension) || slices.Contains(packages, extension)
 }
 
-// MayBeAnyDatabase reports whether a file passes for pacman's only by an extension that others have too, as geoip.db does.
-func MayBeAnyDatabase(file string) bool { return slices.Contains(databases, path.Ext(file)) }
+// UnlessPacmans reports whether a file passes for pacman's database, or its signature, only by an extension that others have too,
+// as geoip.db does. It returns what that file is otherwise.
+func UnlessPacmans(file string) (_ Kind, may bool) {
+	if signed, isSignature := cutExtension(file, signatures); isSignature {
+		return Checks, slices.Contains(databases, path.Ext(signed))
+	}
+	return Other, slices.Contains(databases, path.Ext(file))
+}
+
+// IsPacmans reports whether a name is that of a package of pacman's, or of an archive that repo-add has made.
+func IsPacmans(name string) bool {
+	return strings.Contains(name, ".pkg.tar") || strings.Contains(name, ".db.tar")
+}

@@ -64,18 +64,20 @@ func newRequest(x serve.Exchange, raw string) *request {
 	if r.kind == filename.Other && r.client == packageManager {
 		r.kind = filename.Index
 	}
-	r.key = r.keyOf(r.isLoose())
+	r.setKind(r.kind)
 	return r
 }
 
-func (r *request) keyOf(loose bool) peers.Key {
+// setKind also sets the key, which depends on it.
+func (r *request) setKind(kind filename.Kind) {
+	r.kind = kind
 	address := r.Client().As16()
 	name := append(append(make([]byte, 0, 128), address[:]...), r.UserAgent()...)
-	if loose {
+	if r.isLoose() {
 		name = append(name, 0)
 	}
 	sum := object.Sum(name)
-	return peers.Key(binary.BigEndian.Uint64(sum[:]))
+	r.key = peers.Key(binary.BigEndian.Uint64(sum[:]))
 }
 
 // isLoose reports whether a tool such as curl asks for something else than a repository's index. Those have a visit of their own,
@@ -92,7 +94,9 @@ func (r *request) forVisit() visit.Request {
 	// To pip and uv a folder's page is an index. Others only browse or copy one.
 	browses := r.path == "" || strings.HasSuffix(r.path, "/") && r.client != packageManager && !serve.IsPythonInstaller(r.Request)
 	// A client that has given up has since asked elsewhere, and this would look like its next command.
-	v := visit.Request{Path: r.path, Looks: browses || r.HungUp()}
+	hungUp := r.HungUp()
+	copiesTrees := r.client == downloader || strings.HasPrefix(r.UserAgent(), "rclone/")
+	v := visit.Request{Path: r.path, Looks: browses || hungUp, Copies: copiesTrees && browses && !hungUp && !r.isHead()}
 	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())
 }
 

@@ -59,6 +59,9 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	if _, err := t.offer.await(ctx); err != nil {
 		return err
 	}
+	if kind, may := filename.UnlessPacmans(r.path); may && r.isByDownloader() && !t.mayBePacmans(r) {
+		r.setKind(kind)
+	}
 	inVisit := r.kind != filename.HashedIndex && (!r.isPackage() || !t.knowsItsBytes(r))
 	if inVisit || r.client != packageManager {
 		t.offer.take()
@@ -78,6 +81,31 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	}
 	t.noteSent(r, true)
 	return t.answer(r, from)
+}
+
+// mayBePacmans reports whether a database is, or may be, in a folder of pacman's, which can fetch with curl or wget.
+func (t *treeHandler) mayBePacmans(r *request) bool {
+	const enough = 100 // names, of which nearly all would be packages
+	ctx := r.Context()
+	root, err := t.offer.root(ctx, t.offer.version())
+	if err != nil {
+		return true
+	}
+	name, _ := path.Split(r.path)
+	folder, err := t.manifests.Find(ctx, root, name)
+	if err != nil || folder.Kind != manifest.Dir {
+		return true
+	}
+	seen := 0
+	for entry, err := range t.manifests.Tree(root).List(serve.ForVersion(ctx, root.Version), folder, "") {
+		if err != nil || filename.IsPacmans(entry.Name) {
+			return true
+		}
+		if seen++; seen == enough {
+			break
+		}
+	}
+	return false
 }
 
 // knowsItsBytes reports whether a package's name is known to stand for one content: its client read it in an index, or it is write-once.

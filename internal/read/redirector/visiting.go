@@ -51,9 +51,6 @@ func (t *treeHandler) readInVisit(r *request) error {
 		t.noteSent(r, errors.Is(err, serve.ErrUseRelease))
 		return err
 	}
-	if r.isByDownloader() && !r.isLoose() && filename.MayBeAnyDatabase(r.path) {
-		t.noteDownload(r, from)
-	}
 	if err = t.answer(r, from); err == nil {
 		connection.Gave(asked)
 	}
@@ -191,17 +188,13 @@ func (t *treeHandler) answer(r *request, from source) (err error) {
 	return err
 }
 
-// noteDownload tells the visit for a client's downloads of one that was given outside it, since a list of hashes may follow. It doesn't wait for the peers.
+// noteDownload tells a visit of a write-once file that was given outside it, since a list of hashes may follow. It doesn't wait for the peers.
 func (t *treeHandler) noteDownload(r *request, from source) {
 	if from.entry.Kind != manifest.File || r.isHead() {
 		return
 	}
 	ctx, asked := context.Background(), visit.Request{Path: r.path, Role: visit.File}
-	mayBeStale := !r.isLoose() // since it came from the client's other visit
-	t.group.Post(r.keyOf(true), func(v visit.Visit, newest uint64) visit.Visit {
-		if mayBeStale {
-			newest = from.root.Version
-		}
+	t.group.Post(r.key, func(v visit.Visit, newest uint64) visit.Visit {
 		v = v.Ask(asked, t.offerOf(ctx, newest), time.Now())
 		if v.Version < from.root.Version {
 			ctx, cancel := context.WithTimeout(ctx, compareWithin)

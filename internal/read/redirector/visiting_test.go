@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -385,30 +384,26 @@ func TestAWriteOnceDownloadAgreesWithTheSumsThatFollowIt(t *testing.T) {
 }
 
 func TestADatabaseThatCurlDownloadsAgreesWithItsSums(t *testing.T) {
-	for _, pair := range [][2]string{{"geoip.db", "SHA256SUMS"}, {"core.db", "core.db.sig"}} {
+	for _, pair := range [][2]string{{"geoip.db", "SHA256SUMS"}, {"SHA256SUMS", "geoip.db"}, {"geoip.db", "geoip.db.sig"}} {
 		simulate(t, func(s *site) {
 			s.start()
 			s.replace("1", pair[:]...)
-			s.wantBody("1", "/"+pair[0])
+			s.wantBody("1", "/"+pair[0], "User-Agent", wget)
 			s.replace("2", pair[:]...)
 			time.Sleep(2 * visit.Pause)
-			s.wantBody("1", "/"+pair[1])
+			s.wantBody("1", "/"+pair[1], "User-Agent", wget)
 		})
 	}
 }
 
-func TestKnownADatabaseThatCurlDownloadsAgreesWithTheSumsBeforeIt(t *testing.T) {
-	var fault error
+func TestPacmanThatFetchesByCurlHasOneVersion(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()
-		s.replace("1", "SHA256SUMS", "geoip.db")
-		s.wantBody("1", "/SHA256SUMS")
-		s.replace("2", "SHA256SUMS", "geoip.db")
-		if got := s.get("/geoip.db"); got.body != "1" {
-			fault = fmt.Errorf("it gives %q", got.body)
-		}
+		s.replace("1", "core/core.db", "core/a-1-1-any.pkg.tar.zst", "extra/extra.db", "extra/extra.db.tar.gz")
+		s.wantBody("1", "/core/core.db")
+		s.replace("2", "core/core.db", "extra/extra.db")
+		s.wantBody("1", "/extra/extra.db")
 	})
-	testbug.Known(t, "write-once-or-db-download-disagrees-with-its-sums", fault)
 }
 
 func TestADatabaseHoldsNoOtherDownloadBackAndHidesNone(t *testing.T) {
@@ -436,22 +431,39 @@ func TestANewWriteOnceDownloadHasTheNewSums(t *testing.T) {
 	})
 }
 
-func TestStaleDatabasesKeepTheirSumsStale(t *testing.T) {
-	files := []string{"city.db", "asn.db", "SHA256SUMS"}
-	simulate(t, func(s *site) {
-		s.start()
-		var first string
-		for _, text := range []string{"1", "2", "2", "2", "2"} {
-			s.replace(text, files...)
-			time.Sleep(visit.Pause)
-			first = s.get("/" + files[0]).body
-			s.wantBody(first, "/"+files[1])
-			s.wantBody(first, "/"+files[2])
-		}
-		if first != "2" {
-			t.Error("it never moves")
-		}
-	})
+func TestEachRunOfAScriptHasTheNewestVersion(t *testing.T) {
+	for _, script := range []string{"city.db asn.db SHA256SUMS", "LICENSE city.db asn.db SHA256SUMS", "a.iso SHA256SUMS b.iso SHA256SUMS", "SHA256SUMS a.iso SHA256SUMS b.iso"} {
+		simulate(t, func(s *site) {
+			s.start()
+			for _, text := range []string{"1", "2", "3"} {
+				s.replace(text, strings.Fields(script)...)
+				time.Sleep(visit.Pause)
+				for file := range strings.FieldsSeq(script) {
+					s.wantBody(text, "/"+file, "User-Agent", wget)
+				}
+			}
+		})
+	}
+}
+
+func TestEachCopyOfAFolderHasTheNewestVersion(t *testing.T) {
+	for _, agent := range []string{wget, "rclone/v1.60"} {
+		simulate(t, func(s *site) {
+			s.start()
+			for _, name := range []string{"first", "second", "third"} {
+				s.replace(name, "dl/"+name, "dl/SHA256SUMS", "dl/more/SHA256SUMS")
+				time.Sleep(visit.Pause)
+				if got := s.get("/dl/", "User-Agent", agent).body; !strings.Contains(got, name) {
+					t.Errorf("the listing for %s lacks %s", agent, name)
+				}
+				s.wantBody(name, "/dl/SHA256SUMS", "User-Agent", agent)
+				s.replace("meanwhile", "dl/SHA256SUMS", "dl/more/SHA256SUMS")
+				time.Sleep(visit.Pause)
+				s.wantStatus(http.StatusOK, "/dl/more/", "User-Agent", agent)
+				s.wantBody(name, "/dl/more/SHA256SUMS", "User-Agent", agent)
+			}
+		})
+	}
 }
 
 func TestACopyOfManyFoldersListsTheNewest(t *testing.T) {

@@ -25,6 +25,8 @@ type Request struct {
 	Role Role
 	// Looks says that the client keeps nothing of the answer, as with HEAD.
 	Looks bool
+	// Copies says that it looks at a folder, as a tool that copies a tree does once in each command.
+	Copies bool
 	// Continues says that the request is known to be in the middle of a command, so that it moves nothing.
 	Continues bool
 	// Overlaps says that the client may ask for several entry points at once. Any other asks for each in turn.

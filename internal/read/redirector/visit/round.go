@@ -80,6 +80,13 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 	if name == o.First && inTurn && !r.Overlaps && quiet >= Pause && isUnbroken(round) && (len(round) == len(o.Turns) || round[0].Gap >= Moment) {
 		return true, true
 	}
+	// A script may ask for a file twice, as for the sums after each download.
+	if name == o.First && r.Role != Entry && quiet >= Pause {
+		run := o.Turns[max(lastIndexFunc(o.Turns, func(t Turn) bool { return t.Gap >= Moment }), 0):]
+		if len(run) > 0 && run[0].Name == name && !slices.ContainsFunc(run, func(t Turn) bool { return t.Failed }) {
+			return true, true
+		}
+	}
 	needed := otherRounds
 	if len(round) == 1 {
 		needed = loneRounds
@@ -194,7 +201,11 @@ func (o *Rounds) add(r Request, quiet time.Duration, seen company, prompted bool
 		return
 	}
 	o.Turns = append(o.Turns, turn)
-	if recent := o.since(turn.Name, loneRounds); recent != nil {
+	kept := loneRounds
+	if r.Role != Entry { // which may come twice in each
+		kept *= 2
+	}
+	if recent := o.since(turn.Name, kept); recent != nil {
 		o.Turns = recent
 	}
 	o.Turns = o.Turns[max(len(o.Turns)-maxTurns, 0):]

@@ -37,10 +37,11 @@ const (
 	// pacman and micromamba ask for five.
 	wideRound = 4
 	// These bound a visit's size. One that has read more than it can list has read [anything].
-	maxReads = 128
-	maxFiles = 16
-	maxOwed  = 8
-	maxPath  = 512
+	maxReads   = 128
+	maxFiles   = 16
+	maxOwed    = 8
+	maxFolders = 32
+	maxPath    = 512
 	// anything is the path of a read that differs in every version.
 	anything = ""
 )
@@ -68,9 +69,11 @@ type Visit struct {
 
 // Ask returns the visit after a request. Its version is the answer's, unless it [Visit.Holds] the request.
 func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
-	// conda and its kin give up at a refusal, before they have asked for the rest.
-	if !v.Lasts(now) || v.Refused && r.Parallel && now.Sub(v.Last) >= Pause {
+	if !v.Lasts(now) || now.Sub(v.Last) >= Pause && v.isEndedBy(r) {
 		v = Visit{Version: max(offer.Version, v.Version), Last: now}
+	}
+	if r.Copies && len(v.Folders) < maxFolders && !slices.Contains(v.Folders, nameOf(r.Path)) {
+		v.Folders = append(slices.Clone(v.Folders), nameOf(r.Path))
 	}
 	newest, within := offer.Version, v.isWithinCommand(r, offer, now.Sub(v.Last))
 	// mayRename says that the command may get the offer's version, though its earlier answers have named one.
@@ -126,6 +129,12 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	}
 	v.give(r)
 	return v
+}
+
+// isEndedBy reports whether a request that follows a [Pause] can only be of a new command.
+// conda and its kin give up at a refusal, before they have asked for the rest. No copy lists a folder twice.
+func (t Trail) isEndedBy(r Request) bool {
+	return t.Refused && r.Parallel || r.Copies && len(t.Owed) == 0 && slices.Contains(t.Folders, nameOf(r.Path))
 }
 
 // Holds reports whether the request that [Visit.Ask] has just had must wait, for a [Moment] or until the version changes, and then [Visit.Take].
