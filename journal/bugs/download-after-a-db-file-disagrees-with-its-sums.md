@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** That fix had moved a `.db` into the visit for downloads, where it was still an entry point, and so stood for its whole folder.
 
-**Fix.** By a model. The move is undone. A `.db` is given from the visit for repositories as before, and noted in the other as a plain download.
+**Fix.** By a model. The move is undone. A `.db` is given from the visit for repositories as before, and noted in the other as a plain download. That note has since [given way to a look at the folder](two-db-downloads-after-another-disagree-with-their-sums.md).
 
 **Test.** `TestADatabaseHoldsNoOtherDownloadBackAndHidesNone`, seen to fail without the fix, and the case.
 
-**Cost.** Sums that come before a `.db` don't hold it back, as in 0.8.0.
+**Cost.** None now.

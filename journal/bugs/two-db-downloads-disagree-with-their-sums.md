@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The databases came from the visit for repositories, which was a command behind. Their note moved the visit for downloads to the newest version.
 
-**Fix.** By a model. Such a note goes no further than the version that gave the file.
+**Fix.** By a model. Such a note goes no further than the version that gave the file. That note has since [given way to a look at the folder](two-db-downloads-after-another-disagree-with-their-sums.md).
 
-**Test.** `TestStaleDatabasesKeepTheirSumsStale`, seen to fail without the fix, and the case.
+**Test.** `TestEachRunOfAScriptHasTheNewestVersion`, seen to fail without the fix, and the case.
 
-**Cost.** The sums are then as stale as the databases.
+**Cost.** None now.
