@@ -121,7 +121,7 @@ func (p *publication) awaitJobsRevert(ctx context.Context, before, after object.
 }
 
 // changedAgain returns one of a version's paths that a step adds, replaces or deletes, or "".
-// Beside a package, which a rerun would bring too, an index is a by-product. Otherwise it counts at least if it becomes what it was there.
+// Beside a package, which a rerun would bring too, a package manager's index is a by-product. Any other counts at least if it becomes what it was there.
 func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, before, after object.ID) (string, error) {
 	defer p.activity.begin()()
 	made, err := p.findRecorded(ctx, undone.Version)
@@ -135,7 +135,7 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 		if err != nil {
 			return "", err
 		}
-		isArchive := filename.KindOf(string(path)) == filename.Package && !aLog.MatchString(string(path))
+		isArchive := filename.KindOf(string(path)) == filename.Package && (filename.IsBuilt(string(path)) || !aLog.MatchString(string(path)))
 		if hadPackage, hadArchive = isArchive && filename.IsBuilt(string(path)), hadArchive || isArchive; hadPackage {
 			break
 		}
@@ -157,7 +157,7 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 			continue
 		}
 		isShared := isSharedByJobs(c.Path) || (hadArchive && anyIndex.MatchString(c.Path) && !filename.IsVersioned(c.Path))
-		if hadPackage && isShared {
+		if hadPackage && filename.IsRewritten(c.Path) {
 			continue
 		}
 		was, err := then.Find(ctx, c.Path)
@@ -170,7 +170,7 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 
 var (
 	listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)[^/]*$`)
-	aLog         = regexp.MustCompile(`(?i)(^|[^a-z])logs?[^a-z]`)
+	aLog         = regexp.MustCompile(`(?i)(^|[^a-z])logs?[^a-z0-9]`)
 	anyIndex     = regexp.MustCompile(`(?i)(^|/)(packages|sources|contents-|repodata|index)[^/]*$`)
 )
 

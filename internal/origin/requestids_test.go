@@ -16,6 +16,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -150,6 +151,9 @@ func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
 		"or the same beside an artifact": func(run string) (_, last change) {
 			return change{}, change{Files: files{"site/index.html": "bad", run + "-1.zip": "results"}}
 		},
+		"or a package": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/index.html": "bad", run + "_1.deb": run}}
+		},
 		"a keyring": func(run string) (_, last change) { return change{}, change{Files: files{"site/keyring.gpg": run}} },
 		"by a stage of its own": func(run string) (staged, last change) {
 			return change{Request: request{Stage: run}, Files: files{"site/new": run}}, change{Request: request{FromStage: control.StageRevision{Name: run}}, Files: files{}}
@@ -189,10 +193,29 @@ func TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage(t *testing.T)
 			content := files{built: job, job + ".log": "log", "index.html": job, "index.yaml": job, "sha256sums.txt": job, "core.db.tar.gz.old": "the last"}
 			return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
 		}
-		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "index-1-any.pkg.tar.zst")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		_, err := run("again", "index-1-any.pkg.tar.zst")
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "log-1-any.pkg.tar.zst")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		_, err := run("again", "log-1-any.pkg.tar.zst")
 		wantRefusal(t, err, "which was reverted")
 		testrepo.Must(run("sibling", "other-1-any.pkg.tar.zst"))
+	})
+}
+
+func TestKnownARerunBesideANumberedArchiveReplacesNoRevertedIndex(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		c.Publish(files{"index.html": "good"})
+		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+		defer maker.Close()
+		run := func(job string) (control.Outcome, error) {
+			key := t.TempDir() + "/key"
+			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
+			return change{Request: request{Name: "site-7", Overwrite: true}, Files: files{"index.html": job, job + ".zip": "results"}}.Send(t.Context(), c.Client(key))
+		}
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("run-1")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		var fault error
+		if again, err := run("run-2"); err == nil {
+			fault = fmt.Errorf("it lands as version %d", again.Version)
+		}
+		testbug.Known(t, "jobs-rerun-with-a-zipped-log-undoes-the-revert-of-an-index", fault)
 	})
 }
 

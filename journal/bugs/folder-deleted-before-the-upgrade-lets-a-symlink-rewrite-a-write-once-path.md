@@ -15,3 +15,5 @@ State: fixed, but for a link to over 10,000 paths or a file that is put behind i
 **Cost.** Up to about 20 ms for a version with such a symlink.
 
 **Not built.** With no bound, each `debian -> .` or daily snapshot's link would walk the whole tree in its turn.
+
+`TestKnownNoLaterFileTakesAPathWhoseFolderWentWithNoMark` shows what remains.

@@ -13,3 +13,5 @@ State: fixed, but for other bytes beside another numbered archive
 **Test.** `TestARerunUndoesNoRevertHoweverItChangesTheFile`.
 
 **What remains.** A rerun that adds `results-102.zip` and gives `index.html` new bytes looks just like a sibling that adds a Helm chart or an sdist, and lands.
+
+`TestKnownARerunBesideANumberedArchiveReplacesNoRevertedIndex` shows what remains.

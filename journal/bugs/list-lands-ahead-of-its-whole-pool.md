@@ -29,3 +29,5 @@ which give real apt a list of packages that don't exist. Their copies in `../exp
 **Test.** `TestNoClientIsSentToAListAheadOfItsWholePool`.
 
 **Cost.** An archive whose pool is on another server must declare it before its next new suite, architecture or repository. That includes the first package of a list that was empty. A first `Release` is refused over a list that `--allow-missing` let in broken.
+
+`TestKnownNoDoubtfulListLands` shows what remains.

@@ -481,6 +481,23 @@ func TestNoClientIsSentToAListAheadOfItsWholePool(t *testing.T) {
 	})
 }
 
+func TestKnownNoDoubtfulListLands(t *testing.T) {
+	for bug, c := range map[string]struct{ head, send string }{
+		"list-lands-ahead-of-its-whole-pool":          {"", "Packages=Filename:pool/a"},
+		"cut-apt-list-lands-in-place-of-an-empty-one": {"pool/a= Packages=", "Packages=Package:a,Filename:pool/a,Description:it_is_cu"},
+	} {
+		t.Run(bug, func(t *testing.T) {
+			m := newMemory(t)
+			head := m.force(Head{}, c.head)
+			var fault error
+			if _, err := New(m, m.request(head, c.send, "base")).Apply(t.Context(), head, 10); err == nil {
+				fault = errors.New("it lands")
+			}
+			testbug.Known(t, bug, fault)
+		})
+	}
+}
+
 func TestKnownOneKeysIndexDoesNotHoldAnothersFile(t *testing.T) {
 	m := newMemory(t)
 	head := m.force(Head{}, "debian/a.deb=")

@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -166,6 +167,18 @@ func TestASymlinkRewritesNoPathWhoseFolderWentWithNoMark(t *testing.T) {
 		if _, refused := errors.AsType[*RewriteError](a.publish(testrepo.Files{"43": "-> 44"})); !refused {
 			t.Error("it landed")
 		}
+	})
+}
+
+func TestKnownNoLaterFileTakesAPathWhoseFolderWentWithNoMark(t *testing.T) {
+	simulate(t, testrepo.Files{"43": "-> 44", "44/README": ""}, func(a *archive) {
+		past := a.past.With([]checkpoint.Tombstone{{Path: checkpoint.HashPath("43/net.iso"), Sum: object.Sum([]byte("1"))}}, nil)
+		before := a.Tree(a.Head)
+		var fault error
+		if CheckBehind(a.t.Context(), before, a.Tree(a.Publish(testrepo.Files{"44/net.iso": "2"})), past, slices.Values([]string{"43"})) == nil {
+			fault = errors.New("it lands")
+		}
+		testbug.Known(a.t, "folder-deleted-before-the-upgrade-lets-a-symlink-rewrite-a-write-once-path", fault)
 	})
 }
 
