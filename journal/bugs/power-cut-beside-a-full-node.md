@@ -42,4 +42,7 @@ With [three real nodes](../experiments/cases-0.9/power-cut-beside-a-full-node), 
 On new seeds, 600 histories of power cuts broke nothing, and nor did the other kinds of random history with `-seeds 600`.
 `slipway-lab faults` is too short to reach the 75 s, so it checks only that nothing else has changed. Of its seeds 930101 to 930104 the last [stalled for another reason](clock-step-while-a-node-is-down-ends-its-mark.md).
 
+With `--stages`, seeds 930202 and 930203 passed. In 930201 a mirror whose store had been wiped took 12 s to catch up, against a limit of 10, on an overloaded host.
+Its log shows only a link that couldn't keep up. That was not traced further, and a second run of the seed didn't repeat it.
+
 A node whose folder is a copy, or whose mark speaks against its disk, gets nothing from the election. Nor does any node if the leader was proven already.

@@ -8,8 +8,13 @@ State: fixed (by undoing the change that caused it, before its release)
 
 **Cause.** Its mark outlasted the restart, but its wait to apply the election's entry did not.
 
-**Fix.** That way of being proven is gone. The tester's script then gave 503, in two runs of two.
+**Fix.** That way of being proven was removed. The tester's script then gave 503, in two runs of two.
 
-**Test.** None of its own. `TestKnownAPowerCutBesideAFullNodeNeedsNoCommand` fails if such a proof comes back.
+**Test.** See below.
 
-**Cost.** That power cut needs a vouch again.
+**Cost.** That power cut needed a vouch again.
+
+## In 0.9.0
+
+The election [counts again](power-cut-beside-a-full-node.md#the-second-attempt), but leaves no mark. `TestANodeThatCountsByAnElectionLeavesNoMarkAndDoesNotAnswer` checks that.
+[These steps](../experiments/cases-0.9/restart-ends-a-mandates-silence) were written again for real nodes, and passed in one run. They were not tried on the first attempt's build.

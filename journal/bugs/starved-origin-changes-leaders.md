@@ -13,3 +13,9 @@ State: open
 **Test.** `TestKnownStarvedNodesSettleOnALeader`
 
 **Cost.** None.
+
+## In 0.9.0
+
+Backing off was weighed again, with the test's own pauses of 2.5 s. In 100 of them, over ten seeds of the simulator, another node was leading after 1.4 to 2.0 s.
+A timeout long enough to spare that election would make each publish wait out the whole 2.5 s, and would slow a real failover as much. So it was not built.
+It could gain only where the next leader is as starved as the last, which the simulator doesn't model, and which wasn't measured.
