@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/harborline/slipway/internal/testutil/testbug"
@@ -155,13 +156,17 @@ func TestAJobFromBeforeARecoveryUndoesNoLaterRevert(t *testing.T) {
 	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 2000000001")
 }
 
-func TestARecoveryHoldsALargeRevertAgainstNoOtherJob(t *testing.T) {
+func TestARecoveryHoldsALargeRevertAgainstItsOwnJobAlone(t *testing.T) {
 	const flip = "flip() { mkdir $1; echo $2 >$1/status; slipway publish $1 --overwrite --state $1.state; }; "
+	const prune = "slipway publish --delete many --base %d --allow-mass-delete --state pruner-%[1]d"
 	d := newDisaster(t)
-	d.sh(flip + "flip a closed; flip b open; slipway backup saved; mkdir many; touch many/{1..101}; slipway publish many --base 3; slipway revert 4")
-	d.awaitLatest(d.mirror, 5)
+	d.sh(flip + "flip a closed; flip b open; mkdir many; touch many/{1..101}; slipway publish many --prefix many --base 3")
+	d.sh(prune+"; slipway backup saved", 4)
+	d.sh("slipway revert 5")
+	d.awaitLatest(d.mirror, 6)
 	d.loseDisk()
-	d.recover(true, "holds the content of version 5", "--backup saved --mirror http://"+d.mirror)
+	d.recover(true, "holds the content of version 6", "--backup saved --mirror http://"+d.mirror)
 	d.origin.Nodes[0].Start()
+	d.wantExit(1, "which was reverted", fmt.Sprintf(prune, 1000000001))
 	d.want("1000000002", flip+"flip c closed")
 }

@@ -153,7 +153,7 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 		if string(path) != c.Path || c.New.Kind == manifest.Dir || filename.KindOf(c.Path) == filename.HashedIndex { // which any job may make or prune
 			continue
 		}
-		if len(undone.Folders) == 0 && !undone.Covers(c) {
+		if len(undone.Folders) == 0 && !p.wasUndone(ctx, undone, c) {
 			continue
 		}
 		isShared := isSharedByJobs(c.Path) || (hadArchive && anyIndex.MatchString(c.Path) && !filename.IsVersioned(c.Path))

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -250,5 +251,15 @@ func TestKnownAnEmbargoThatNothingRecordsOutlastsARecovery(t *testing.T) {
 			fault = errors.New("its file is published")
 		}
 		testbug.Known(t, "recovery-forgets-an-embargo", fault)
+	})
+}
+
+func TestAJobWithNoIDUndoesNoRevertOfItsReturnedVersion(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		client := missOldNodes(t, c, func(*control.Client) { c.Publish(files{"bad": "reverted"}) })
+		landed := testrepo.Must(resumeAndLand(t, client, wantStages(t, client, "returned-2")[0]))
+		deleteAsAdmin(t, client, fmt.Sprint("of ", landed.Version), "bad")
+		wantRefusal(t, overwrite(t, client, files{"bad": "reverted"}), "would undo the revert")
+		check(t, overwrite(t, client, files{"bad": "mended"}))
 	})
 }

@@ -38,7 +38,7 @@ func (p *publication) checkNew(ctx context.Context, now int64) error {
 		if err != nil {
 			return err
 		}
-		if reverted.Covers(c) {
+		if p.wasUndone(ctx, reverted, c) {
 			return fmt.Errorf("nothing was published, because this key published these very changes as version %d, which was reverted; "+
 				"to publish them anew, give a new --id or --allow-undo", reverted.Version)
 		}

@@ -63,7 +63,7 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 		if c.New.Kind != manifest.File || filename.KindOf(c.Path) == filename.HashedIndex { // one deletion looks like any other
 			continue
 		}
-		if known.Covers(c) {
+		if p.wasUndone(ctx, known, c) {
 			return nil
 		}
 		for _, version := range slices.Concat(reverts.versions[checkpoint.ShortHash(c.Path)], reverts.versions[checkpoint.AnyPath]) {
@@ -76,15 +76,27 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 	return nil
 }
 
-// undoes reports whether a change gives its path the file from before the recovery that a version took away. It can't tell once that has expired.
+// undoes reports whether a change gives its path an unlogged version's file that a version took away. It can't tell once that has expired.
 func (p *publication) undoes(ctx context.Context, version uint64, c manifest.Change) bool {
-	find := func(version uint64) (entry manifest.Entry) {
-		if root, retained := p.replica.root(version); retained {
-			entry, _ = manifest.Tree{Nodes: p.replica.store.Nodes(), Root: root.Tree}.Find(ctx, c.Path) // or it has just expired
-		}
-		return entry
+	taken, _ := p.findRetained(ctx, version-1, c.Path)
+	left, _ := p.findRetained(ctx, version, c.Path)
+	return taken.Same(c.New) && !left.Same(c.New) && taken.Stamp <= view(p.replica, (*state.State).UnloggedUntil)
+}
+
+// wasUndone reports whether a change may touch what has been reverted of an earlier request. A large revert's trees tell, if they are kept.
+func (p *publication) wasUndone(ctx context.Context, reverted state.Reverted, c manifest.Change) bool {
+	return reverted.Covers(c) || slices.ContainsFunc(reverted.Large, func(version uint64) bool {
+		before, hasBefore := p.findRetained(ctx, version-1, c.Path)
+		after, hasAfter := p.findRetained(ctx, version, c.Path)
+		return !hasBefore || !hasAfter || !before.Same(after)
+	})
+}
+
+func (p *publication) findRetained(ctx context.Context, version uint64, path string) (_ manifest.Entry, known bool) {
+	root, retained := p.replica.root(version)
+	if !retained {
+		return manifest.Entry{}, false
 	}
-	recovered := view(p.replica, func(s *state.State) int64 { return s.Checkpoint().RecoveredAt(s.Head().Version) })
-	taken := find(version - 1)
-	return taken.Same(c.New) && taken.Stamp <= recovered && !find(version).Same(c.New)
+	entry, err := manifest.Tree{Nodes: p.replica.store.Nodes(), Root: root.Tree}.Find(ctx, path)
+	return entry, err == nil
 }

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Every revert in the checkpoint counted against every earlier request, even where the log had it and had marked its real victim. A large one stands for any path.
 
-**Fix.** A recovery now records which versions came with no log or backup, and backups pass that on. Only their reverts count so, and only by the paths that they name. A large one is left to [the comparison of files](recovery-forgets-which-jobs-were-reverted.md#after-the-last-backup).
+**Fix.** A recovery now records which versions came with no log or backup, and backups pass that on. Only their reverts count so. A large one counts [for the paths in which its trees differ](rerun-undoes-a-large-revert-that-only-mirrors-had.md).
 
-**Test.** `TestARecoveryHoldsALargeRevertAgainstNoOtherJob`. The case passes.
+**Test.** `TestARecoveryHoldsALargeRevertAgainstItsOwnJobAlone`. The case passes.
 
 **Cost.** One range of numbers in the state for each recovery.

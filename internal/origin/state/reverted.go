@@ -67,12 +67,14 @@ type Reverted struct {
 	Folders []control.Path
 	// paths have been reverted since, in [Unlogged] versions, which don't say what they undo.
 	paths map[uint64]bool
+	// Large are such versions too, whose paths were too many to list.
+	Large []uint64
 }
 
 // IsUndone reports whether any of the version may be.
-func (r Reverted) IsUndone() bool { return len(r.Folders)+len(r.paths) > 0 }
+func (r Reverted) IsUndone() bool { return len(r.Folders)+len(r.paths)+len(r.Large) > 0 }
 
-// Covers reports whether a change may touch what has been undone.
+// Covers reports whether a change may touch what has been undone, other than by a large revert.
 func (r Reverted) Covers(c manifest.Change) bool {
 	if len(r.paths) > 0 && r.paths[checkpoint.ShortHash(c.Path)] {
 		return true
@@ -105,7 +107,11 @@ func (s *State) revertOf(r *decision, ring func() []checkpoint.Reverted) Reverte
 	}
 	found.paths = map[uint64]bool{}
 	for _, path := range ring() {
-		if path.Version > found.Version && path.Path != checkpoint.AnyPath && s.Requests.Unlogged.has(path.Version) {
+		switch {
+		case path.Version <= found.Version || !s.Requests.Unlogged.has(path.Version):
+		case path.Path == checkpoint.AnyPath:
+			found.Large = append(found.Large, path.Version)
+		default:
 			found.paths[path.Path] = true
 		}
 	}

@@ -98,18 +98,36 @@ func (s *State) noteUnlogged(r Recover, logHead uint64) {
 }
 
 // UnloggedReverts returns those that may have undone an unlogged version, and of which the version before is retained.
-// They are unlogged themselves, or came in the week after a recovery that kept such versions.
+// They are unlogged themselves, or came in the week after a recovery that kept such versions or got them back.
 func (s *State) UnloggedReverts() []checkpoint.Reverted {
 	if len(s.Requests.Unlogged) == 0 {
 		return nil
 	}
-	keys := s.chain.Latest()
+	keys, returned := s.chain.Latest(), s.lastReturnLanded() != 0
 	return slices.DeleteFunc(s.checkpoint.Reverted(), func(r checkpoint.Reverted) bool {
 		before, retained := s.Root(r.Version - 1)
 		follows := func(u versionRange) bool {
 			recovered := s.checkpoint.Recovery(trust.Epoch(u.Last + 1)).Stamp
-			return r.Version > u.Last && keys.Before(u.Last+1) >= u.First && InLateWindow(recovered, time.Unix(before.Stamp, 0))
+			isInHistory := keys.Before(u.Last+1) >= u.First || returned
+			return r.Version > u.Last && isInHistory && InLateWindow(recovered, time.Unix(before.Stamp, 0))
 		}
 		return !retained || (!s.Requests.Unlogged.has(r.Version) && !slices.ContainsFunc(s.Requests.Unlogged, follows))
 	})
+}
+
+// UnloggedUntil returns a stamp that no unlogged version's file is later than.
+func (s *State) UnloggedUntil() int64 {
+	until := s.checkpoint.RecoveredAt(s.Head().Version)
+	if landed := s.lastReturnLanded(); landed != 0 {
+		next, _ := s.findRoot(landed) // or the first that is retained after it
+		until = max(until, s.roots[min(next, len(s.roots)-1)].Stamp)
+	}
+	return until
+}
+
+func (s *State) lastReturnLanded() (version uint64) {
+	for _, r := range s.Returns {
+		version = max(version, r.LandedIn)
+	}
+	return version
 }
