@@ -17,9 +17,9 @@ func stageAsAdmin(t *testing.T, client *control.Client, name string, added files
 	return *testrepo.Must(change{Request: request{Stage: name, Overwrite: true}, Files: added}.Send(t.Context(), client)).Staged
 }
 
-func deleteAsAdmin(t *testing.T, client *control.Client, undoes, path string) {
+func deleteBad(t *testing.T, client *control.Client, undoes string) {
 	t.Helper()
-	testrepo.Must(change{Request: request{Overwrite: true, AllowMassDelete: true, Undoes: undoes}, Delete: []string{path}}.Send(t.Context(), client))
+	testrepo.Must(change{Request: request{Overwrite: true, AllowMassDelete: true, Undoes: undoes}, Delete: []string{"bad"}}.Send(t.Context(), client))
 }
 
 // missOldNodes recovers the first node, has the other two go on, and then lets the first hear them.
@@ -70,7 +70,7 @@ func TestAStageThatLandedInAReturnedVersionUndoesNoLaterDeletion(t *testing.T) {
 		staged := stageAsAdmin(t, c.Client(c.AdminKey), "build", files{"bad": "deleted since"})
 		client := missOldNodes(t, c, func(old *control.Client) {
 			testrepo.Must(landStage(t, old, staged))
-			deleteAsAdmin(t, old, "", "bad")
+			deleteBad(t, old, "")
 			c.Publish(files{"later": "returns"})
 		})
 		stages := wantStages(t, client, "build", "returned-4")
@@ -96,7 +96,7 @@ func TestAStageUndoesNoRevertThatTheRecoveryMissed(t *testing.T) {
 		stageAsAdmin(t, c.Client(c.AdminKey), "build", files{"bad": "reverted"})
 		client := missOldNodes(t, c, func(old *control.Client) {
 			c.Publish(files{"bad": "reverted"})
-			deleteAsAdmin(t, old, "of 2", "bad")
+			deleteBad(t, old, "of 2")
 			c.Publish(files{"later": "returns"})
 		})
 		stages := wantStages(t, client, "build", "returned-4")
@@ -109,7 +109,7 @@ func TestAStageUndoesNoRevertThatTheRecoveryMissed(t *testing.T) {
 func TestAStageThatIsNewerThanTheRecoveryUndoesNoReturnedRevert(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		c.Publish(files{"bad": "reverted"})
-		client := missOldNodes(t, c, func(old *control.Client) { deleteAsAdmin(t, old, "of 1", "bad") })
+		client := missOldNodes(t, c, func(old *control.Client) { deleteBad(t, old, "of 1") })
 		returned := wantStages(t, client, "returned-3")[0]
 		staged := stageAsAdmin(t, client, "build", files{"bad": "reverted", "other": "new"})
 		testrepo.Must(resumeAndLand(t, client, returned))
@@ -258,7 +258,7 @@ func TestAJobWithNoIDUndoesNoRevertOfItsReturnedVersion(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		client := missOldNodes(t, c, func(*control.Client) { c.Publish(files{"bad": "reverted"}) })
 		landed := testrepo.Must(resumeAndLand(t, client, wantStages(t, client, "returned-2")[0]))
-		deleteAsAdmin(t, client, fmt.Sprint("of ", landed.Version), "bad")
+		deleteBad(t, client, fmt.Sprint("of ", landed.Version))
 		wantRefusal(t, overwrite(t, client, files{"bad": "reverted"}), "would undo the revert")
 		check(t, overwrite(t, client, files{"bad": "mended"}))
 	})
