@@ -57,7 +57,7 @@ That model also read every test that lost or changed a line since then. The same
 | The lab takes 302 for success | No weaker: only the redirectors' readers stop at a redirect. `Refused` is only for jobs' keys, and is judged both ways. |
 | The cases `second-apt-source-freezes-first` and `unpinned-keeps-dropped-inrelease` | As strict. Each gains one `.slipwaypartial` for packages that it never had, and passes. The second still shows its fault on 0.4.0. Unchanged, it can't set up, so a user with such an archive needs the same step. |
 | `TestHeartbeatsEndTheDoubt…` | Follows the design: it takes two heartbeats, not one. It is stricter about the first, and has a slow clock. |
-| `TestAPeerThatKeepsFailingIsReplacedAsAWitness` | Follows the design: it has two other peers, in any order, at the same times. `TestAMirrorWhosePeersHaveGone…` has the lone one, which now takes longer. |
+| `TestAPeerThatKeepsFailingIsReplacedAsAWitness` | Follows the design: it has two other peers, in any order, at the same times. `TestAMirrorWhosePeersHaveGone…` has the lone one, which is now replaced after a minute. |
 | `TestNodesThatStartInTheFutureDateNoFileThere` | Stricter: 5 s and not an hour, at three offsets. The refusal that it wanted has left the product. |
 | `TestOnlyPackagesComeBackFromRetainedVersions` | As exact. The added mirror has the same bytes in another version. |
 | `TestEveryFormOfAnIndexCounts` | Two rows had plain text named `.xz`, which is now refused. They pair a plain list with a `.gz`, so no row lands two compressed forms. |
