@@ -63,6 +63,9 @@ That model also read every test that lost or changed a line since then. The same
 | `TestEveryFormOfAnIndexCounts` | Two rows had plain text named `.xz`, which is now refused. They pair a plain list with a `.gz`, so no row lands two compressed forms. |
 | `TestAnIndexThatCouldBeReadStillCanBe` | Stricter: a database that can't be read is refused |
 | `TestAResponseKeepsItsClassToItsLastByte` | As strict, in the class that a request with no pass now has |
+| The consensus simulator's `owedProof` | As strict. Its new condition used to be part of `proven`. Two checks were added. |
+| `TestASiblingOfARevertedJob…` | **Weaker** than its first form: its Helm chart had become a pacman package. It now has both. |
+| `TestRcloneIsNotToldALength…`, and Wget2's row behind a proxy | They went with the fixes that they tested, which were undone. Neither was in a release. |
 
 Four tests that were expected to fail were replaced by ones that ask for less. None had ever passed.
 
@@ -73,7 +76,7 @@ Four tests that were expected to fail were replaced by ones that ask for less. N
 | Sockets fit their memory, by arithmetic | A real socket may hold half as much again as its share |
 | Wget behind a CDN is never spliced | It is tried until a mirror takes the download. `TestKnownWgetBehindACDNIsSafeWithNoSuchMirror` has the rest. |
 
-The reader changed three tests itself, and nobody has checked those.
+Besides what it restored, the reader changed three tests, and nobody has checked those.
 
 | Test | Change |
 |---|---|

@@ -7,6 +7,7 @@ package origin_test
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -183,6 +184,13 @@ func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
 }
 
 func TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage(t *testing.T) {
+	t.Run("pacman", func(t *testing.T) {
+		rewriteIndexesBeside(t, "log-1-any.pkg.tar.zst", "other-1-any.pkg.tar.zst", files{"core.db.tar.gz.old": "the last"})
+	})
+	t.Run("Helm", func(t *testing.T) { rewriteIndexesBeside(t, "index-1.0.tgz", "other-1.0.tgz", nil) })
+}
+
+func rewriteIndexesBeside(t *testing.T, first, sibling string, also files) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		c.Publish(files{"index.html": "first"})
 		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
@@ -190,13 +198,14 @@ func TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage(t *testing.T)
 		run := func(job, built string) (control.Outcome, error) {
 			key := t.TempDir() + "/key"
 			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
-			content := files{built: job, job + ".log": "log", "index.html": job, "index.yaml": job, "sha256sums.txt": job, "core.db.tar.gz.old": "the last"}
+			content := files{built: job, job + ".log": "log", "index.html": job, "index.yaml": job, "sha256sums.txt": job}
+			maps.Copy(content, also)
 			return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
 		}
-		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", "log-1-any.pkg.tar.zst")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		_, err := run("again", "log-1-any.pkg.tar.zst")
+		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", first)).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+		_, err := run("again", first)
 		wantRefusal(t, err, "which was reverted")
-		testrepo.Must(run("sibling", "other-1-any.pkg.tar.zst"))
+		testrepo.Must(run("sibling", sibling))
 	})
 }
 
