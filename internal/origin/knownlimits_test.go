@@ -130,7 +130,7 @@ func TestASlowPublisherBackdatesNoFileWhileTheOriginRuns(t *testing.T) {
 		}
 		slowBy := stampError(t, c)
 		setClocks(c, slowBy)
-		time.Sleep(5 * time.Minute)
+		time.Sleep(20 * time.Second)
 		c.Leader().Stop()
 		c.Publish(files{"f": "later"})
 		if off := stampError(t, c) - slowBy; off.Abs() > 5*time.Second {

@@ -73,7 +73,7 @@ func TestAStageThatIsPreparedAfterARestartLandsAtTheTrueTime(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, c *cluster) {
 				c.Publish(files{"first": "version"})
 				at := stageFiles(t, c.Client(c.AdminKey), "s", rebuild(files{"new": "file"}))
-				time.Sleep(10 * time.Minute)
+				time.Sleep(2 * time.Minute)
 				restartWithClocks(c, wrongBy)
 				testrepo.Must(control.SpreadStage.Do(t.Context(), c.Client(c.AdminKey), at))
 				awaitPrepared(t, c, at)
