@@ -124,6 +124,7 @@ its time; [the manual](../README.md#documentation) describes today's. [`experime
 | | [steps](steps.md) | How does the push keep up with 100 publishes a second, or with 10 MB in each? |
 | | [rebooted-mirrors](rebooted-mirrors.md) | What may a mirror offer after a reboot? |
 | | [witnesses-in-a-burst](witnesses-in-a-burst.md) | How are witnesses told with few requests, and no wait? |
+| | [five-years](five-years.md) | What breaks after five years of history, and at ten times that? |
 | Reading | [http-reader](http-reader.md) | What does it cost to verify every byte served? |
 | | [http-misses](http-misses.md) | What does a cache miss cost, and which requests had nobody timed? |
 | | [whole-sessions](whole-sessions.md) | Do a second HTTP server and an allocator pay in whole sessions, and where is the roofline? |

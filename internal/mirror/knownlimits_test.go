@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 )
@@ -70,4 +71,15 @@ func TestKnownAFixOvertakesAStageThatHasLanded(t *testing.T) {
 		}
 		testbug.Known(t, "fix-waits-behind-a-landed-stage", fault)
 	})
+}
+
+func TestKnownAMirrorsPartsFitItsMemoryTogether(t *testing.T) {
+	const downloads, store = 2000 * 40 << 10, 32 << 20
+	var c Config
+	tombstones := 3 * int64(checkpoint.ForTombstones.Limit()) // decoded, and as saved
+	var fault error
+	if sum := downloads + store + c.patchMemory() + tombstones; sum > c.HeapLimit() {
+		fault = fmt.Errorf("they may take %d MiB of %d", sum>>20, c.HeapLimit()>>20)
+	}
+	testbug.Known(t, "busy-mirror-passes-its-memory-while-it-catches-up", fault)
 }

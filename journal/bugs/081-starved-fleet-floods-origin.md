@@ -106,3 +106,5 @@ On idle cores it took 4.2 copies, and six builds from along the last changes to 
 0.8.0 took 5.0 and 6.7 copies, the push before those changes 9.3 twice, and 0.7.0 6.8 and 6.9.
 
 **On 0.9.0** that case took 4.1 to 6.4 copies in eleven runs, of builds from along its changes, on a machine whose load went up to 276. The 11.9 didn't recur, so its cause is still unknown, and the ration is unchanged.
+
+Mirrors behind relays that refuse at once [now insist sooner](110-mirror-lacks-a-version-for-too-long.md). A cap on copies that holds whatever the relays do wasn't built: with few or slow relays it would hold the fleet back, as [that bug](new-slow-relay-holds-back-fleet.md) showed.
