@@ -59,8 +59,8 @@ type libalpmSource struct {
 	}
 }
 
-// besideKey is that of whether a request came while another was being answered, in its context.
-type besideKey struct{}
+// cameKey is that of when a request came, in its context. That is zero if another was being answered.
+type cameKey struct{}
 
 // sentKey is that of a connection's sent in its requests' contexts.
 type sentKey struct{}
@@ -108,14 +108,17 @@ func (s *libalpmServer) routes() http.Handler {
 }
 
 func (s *libalpmServer) answer(w http.ResponseWriter, r *http.Request) {
-	beside := s.active.Add(1) > 1
+	came := time.Now()
+	if s.active.Add(1) > 1 {
+		came = time.Time{}
+	}
 	s.idle.Stop()
 	defer func() {
 		if s.active.Add(-1) == 0 {
 			s.idle.Reset(longestRefresh)
 		}
 	}()
-	err := s.send(w, r.WithContext(context.WithValue(r.Context(), besideKey{}, beside)))
+	err := s.send(w, r.WithContext(context.WithValue(r.Context(), cameKey{}, came)))
 	switch {
 	case err == nil:
 		return
@@ -253,7 +256,8 @@ func (s *libalpmServer) refresh(ctx context.Context, source *libalpmSource, db p
 	if pinned, _ := source.folder.Read(db.pinFile()); pinned.Version > s.run.chosen[repo] { // by the wrapper
 		s.refreshes[repo].supersede()
 	}
-	if s.refreshes[repo].ask(source.Name, s.laterSources(source.Name, names), ctx.Value(besideKey{}).(bool), time.Now()) {
+	beside := s.refreshes[repo].Met.After(ctx.Value(cameKey{}).(time.Time)) // also if a later request has overtaken this one
+	if s.refreshes[repo].ask(source.Name, s.laterSources(source.Name, names), beside, time.Now()) {
 		delete(s.run.chosen, repo)
 	}
 	list, err := s.run.newest(ctx, source.Source, source.folder, wants)

@@ -1,6 +1,7 @@
 package hook
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -107,6 +108,30 @@ func TestARefreshOutlastsARestartOfTheService(t *testing.T) {
 			if _, got := get("/" + step.source + "/x/" + step.source + ".db"); got != step.want {
 				t.Errorf("in version %s, %s is %q, not %q", text, step.source, got, step.want)
 			}
+		}
+	})
+}
+
+func TestARequestThatIsOvertakenBeginsNoRefresh(t *testing.T) {
+	simulateService(t, func(t *testing.T, repo *testrepo.Repo, s *libalpmServer, get func(string) (int, string)) {
+		s.configFile = filepath.Join(t.TempDir(), "pacman.conf")
+		var config string
+		for _, name := range []string{"core", "extra"} {
+			section := filepath.Join(s.sourcesDir, name, "section.conf")
+			testrepo.Must(0, os.WriteFile(section, []byte("Include = pin\n"), 0o644))
+			config += "[" + name + "]\nInclude = " + section + "\n"
+		}
+		testrepo.Must(0, os.WriteFile(s.configFile, []byte(config), 0o644))
+		repo.Publish(testrepo.Files{"core/x/core.db": "1", "extra/x/extra.db": "1"})
+		overtaken := context.WithValue(t.Context(), cameKey{}, time.Now())
+		time.Sleep(time.Millisecond)
+		get("/extra/x/extra.db")
+		core := s.sources["core"]
+		testrepo.Must(s.refresh(overtaken, core, pacmanDB{core.Source, s.dbPath, "x"}))
+
+		repo.Publish(testrepo.Files{"core/x/core.db": "2", "extra/x/extra.db": "2"})
+		if _, got := get("/core/x/core.db"); got != "2" {
+			t.Errorf("the next refresh gets version %q", got)
 		}
 	})
 }
