@@ -65,6 +65,7 @@ That model also read every test that lost or changed a line since then. The same
 | `TestAResponseKeepsItsClassToItsLastByte` | As strict, in the class that a request with no pass now has |
 | The consensus simulator's `owedProof` | As strict. Its new condition used to be part of `proven`. Two checks were added. |
 | `TestASiblingOfARevertedJob…` | **Weaker** than its first form: its Helm chart had become a pacman package. It now has both. |
+| Two new tests of stamps, whose simulated waits were cut | As strict: 20 s against a limit of 5, and 140 s against 60 |
 | `TestRcloneIsNotToldALength…`, and Wget2's row behind a proxy | They went with the fixes that they tested, which were undone. Neither was in a release. |
 
 Four tests that were expected to fail were replaced by ones that ask for less. None had ever passed.

@@ -215,3 +215,8 @@ One run of CI had five failures. Four came every time, from changes whose author
 The fifth was `TestAPublishWhoseLeaderPausesAsksItWhileItWaits`, which took 3 s where it demands 4. The log showed an end just 4 s after the leader fell silent, a second before the publish began.
 The call that fetched the ticket had probed every node, and returned at the leader's answer. A follower got its probe after the fault, and named the absent leader. So the client asked that one early, which is right.
 With each probe made to yield the processor at random, it failed 13 runs of 40, each at 3 s. The test now lets those probes end first, and passes 40 of 40.
+
+**Eleven tests that CI never ran.** Two of the origin's files are left out of a race build, and CI ran that package only under the detector. Six of their tests guard reverts against reruns. A repeat of new tests showed it, by finding none to run.
+All passed. `.ci/run` now runs them without the detector, beside the others, for about 70 s of processor time.
+
+**The hunt.** About 180 new and changed tests were repeated on four shared cores, under the detector or with its scheduler alone. None failed in about 6,000 runs. Most of the origin's ran only 10 to 50 times, and the slowest three times, so a flake of a few percent there could have been missed.
