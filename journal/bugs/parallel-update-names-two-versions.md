@@ -22,7 +22,7 @@ A model then simulated that client, with one try in five failing in one of six w
 | A thawed redirector took up a request that its client had abandoned | That begins no command |
 | Late news of a failed answer hid the silence before the next command | The round's first entry point begins one all the same |
 
-None of the 20,000 does now. With this and [the fix for 410](redirector-gives-410-for-a-retained-package.md), the check passed all of its 16 runs of 120 s on three builds, eight of each seed, where it had failed 10 of 16.
+None of the 20,000 does now. With this and [the fix for 410](redirector-gives-410-for-a-retained-package.md), the check passed all of its 26 runs of 120 s on five builds, thirteen of each seed, where it had failed 10 of 16.
 
 ## What else was fixed
 

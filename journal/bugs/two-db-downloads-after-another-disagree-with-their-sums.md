@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A `.db` passed for pacman's, and came from another visit than its sums. Three fixes had tried to keep those two visits in step.
 
-**Fix.** By a model. For curl, wget or a browser, a `.db` or `.files` is a plain download unless one of the first 100 names in its folder is a package of pacman's or an archive of `repo-add`'s. The notes between the visits are gone.
+**Fix.** By a model. For curl, wget or a browser, a `.db` or `.files` is a plain download unless one of the first 100 names in its folder is a package of pacman's or `repo-add`'s `.files.tar`. The notes between the visits are gone.
 
 **Test.** `TestEachRunOfAScriptHasTheNewestVersion`, seen to fail without the fix, and the case. `TestPacmanThatFetchesByCurlHasOneVersion` guards the other side. The tester's 401 scripts gave 2,406 whole and fresh runs of 2,406, where 0.8.0 gave 57 mixed and 105 stale.
 

@@ -37,5 +37,5 @@ func UnlessPacmans(file string) (_ Kind, may bool) {
 
 // IsPacmans reports whether a name is that of a package of pacman's, or of an archive that repo-add has made.
 func IsPacmans(name string) bool {
-	return strings.Contains(name, ".pkg.tar") || strings.Contains(name, ".db.tar")
+	return strings.Contains(name, ".pkg.tar") || strings.Contains(name, ".files.tar")
 }

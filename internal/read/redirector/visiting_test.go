@@ -387,7 +387,7 @@ func TestADatabaseThatCurlDownloadsAgreesWithItsSums(t *testing.T) {
 	for _, pair := range [][2]string{{"geoip.db", "SHA256SUMS"}, {"SHA256SUMS", "geoip.db"}, {"geoip.db", "geoip.db.sig"}} {
 		simulate(t, func(s *site) {
 			s.start()
-			s.replace("1", pair[:]...)
+			s.replace("1", pair[0], pair[1], "geoip.db.tar.gz")
 			s.wantBody("1", "/"+pair[0], "User-Agent", wget)
 			s.replace("2", pair[:]...)
 			time.Sleep(2 * visit.Pause)
@@ -399,7 +399,7 @@ func TestADatabaseThatCurlDownloadsAgreesWithItsSums(t *testing.T) {
 func TestPacmanThatFetchesByCurlHasOneVersion(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()
-		s.replace("1", "core/core.db", "core/a-1-1-any.pkg.tar.zst", "extra/extra.db", "extra/extra.db.tar.gz")
+		s.replace("1", "core/core.db", "core/a-1-1-any.pkg.tar.zst", "extra/extra.db", "extra/extra.files.tar.gz")
 		s.wantBody("1", "/core/core.db")
 		s.replace("2", "core/core.db", "extra/extra.db")
 		s.wantBody("1", "/extra/extra.db")

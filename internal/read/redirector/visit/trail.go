@@ -19,7 +19,7 @@ type Trail struct {
 	Rounds Rounds        `json:"rounds,omitzero"`
 	// Next, if it is above the visit's version, is that to which the command under way is expected to move.
 	Next uint64 `json:"next,omitempty"`
-	// Folders stand for the first that a tool has listed in order to copy them.
+	// Folders stand for those that a tool listed before it had read anything, as one that copies them does.
 	Folders []uint32 `json:"folders,omitempty"`
 	// Refused says that a request has been refused, since the visit's version is gone.
 	Refused bool `json:"refused,omitempty"`

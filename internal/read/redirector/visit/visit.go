@@ -72,7 +72,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	if !v.Lasts(now) || now.Sub(v.Last) >= Pause && v.isEndedBy(r) {
 		v = Visit{Version: max(offer.Version, v.Version), Last: now}
 	}
-	if r.Copies && len(v.Folders) < maxFolders && !slices.Contains(v.Folders, nameOf(r.Path)) {
+	if r.Copies && len(v.Reads) == 0 && len(v.Folders) < maxFolders && !slices.Contains(v.Folders, nameOf(r.Path)) {
 		v.Folders = append(slices.Clone(v.Folders), nameOf(r.Path))
 	}
 	newest, within := offer.Version, v.isWithinCommand(r, offer, now.Sub(v.Last))
@@ -132,7 +132,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 }
 
 // isEndedBy reports whether a request that follows a [Pause] can only be of a new command.
-// conda and its kin give up at a refusal, before they have asked for the rest. No copy lists a folder twice.
+// conda and its kin give up at a refusal, before they have asked for the rest. A copy begins with a listing, and makes none twice.
 func (t Trail) isEndedBy(r Request) bool {
 	return t.Refused && r.Parallel || r.Copies && len(t.Owed) == 0 && slices.Contains(t.Folders, nameOf(r.Path))
 }
