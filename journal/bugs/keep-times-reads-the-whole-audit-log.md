@@ -4,10 +4,10 @@ State: open
 
 **Found by** the model that fixed [its search of every version](keep-times-searches-every-version-for-each-folder.md), and timed by [`slipway-lab age`](../five-years.md).
 
-**How it shows.** A publish with `--keep-times` took 4 to 12 s after 3 million changed paths, where a fix took 0.2. It has the leader's turn to itself meanwhile.
+**How it shows.** A publish with `--keep-times` took 4 to 12 s after 3 million changed paths, where a fix took 0.2. Whether other publishes wait for it wasn't measured.
 
 **Cause.** Once a version has expired, only the audit log says whether a folder has ever had files.
 
-**Fix.** None was tried. The log could be read before the turn is taken, since later versions are looked at anyway.
+**Fix.** None was tried.
 
 **Test.** None: `slipway-lab age` prints the time.
