@@ -16,7 +16,7 @@ State: open
 | The transfer | 14 |
 | The runtime | 10 |
 
-**What was done.** Downloads that wait for the CPU no longer hold a frame's buffer, and [a checkpoint is saved in little memory](large-checkpoint-passes-a-mirrors-memory.md). Neither shrinks the sum that stays alive by much. Two reruns of the case on shared cores didn't end in 8 and 12 minutes, so it has no new figure.
+**What was done.** Downloads that wait for the CPU no longer hold a frame's buffer, and [a checkpoint is saved in little memory](large-checkpoint-passes-a-mirrors-memory.md). Neither shrinks the sum that stays alive by much. The case then still peaked at 216 MiB, on shared cores, and hadn't finished its transfer in 400 s.
 
 **What is left to try.** The store's cache and table could give way as the readers' cache does, and a checkpoint's buckets could stay encoded. To turn downloads away would break the promise of 2,000.
 
