@@ -13,17 +13,30 @@ import (
 
 // snapshotAtOne runs a mirror up to version 2, and returns the config of its disk as it was at
 // version 1. Under another path that has no mark, as after a reboot.
-func snapshotAtOne(t *testing.T, u *upstream) Config {
-	c := u.config()
-	m := start(t, c)
-	m.await(u.publish(files{"file": {1}}))
-	m.stop()
-	snapshot := copyOf(t, c)
-	m = start(t, c)
-	m.await(u.publish(files{"file": noise(2, 1<<20)}))
-	m.expect("/latest", http.StatusOK, []byte("2\n"))
-	m.stop()
-	return snapshot
+func snapshotAtOne(t *testing.T, u *upstream) Config { return snapshotsAtOne(t, u, 1)[0] }
+
+// snapshotsAtOne returns those of several mirrors, which know nothing of each other.
+func snapshotsAtOne(t *testing.T, u *upstream, count int) (snapshots []Config) {
+	var mirrors []*running
+	var configs []Config
+	for range count {
+		configs = append(configs, u.config())
+		mirrors = append(mirrors, start(t, configs[len(configs)-1]))
+	}
+	first := u.publish(files{"file": {1}})
+	for i, c := range configs {
+		mirrors[i].await(first)
+		mirrors[i].stop()
+		snapshots = append(snapshots, copyOf(t, c))
+		mirrors[i] = start(t, c)
+	}
+	second := u.publish(files{"file": noise(2, 1<<20)})
+	for _, m := range mirrors {
+		m.await(second)
+		m.expect("/latest", http.StatusOK, []byte("2\n"))
+		m.stop()
+	}
+	return snapshots
 }
 
 func copyOf(t *testing.T, c Config) Config {
@@ -90,15 +103,20 @@ func TestWithTheOriginDownARebootedMirrorBelievesNoPeer(t *testing.T) {
 
 func TestARestoredMirrorBelievesNoServerThatIsBehindToo(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
-		snapshot := snapshotAtOne(t, u)
+		// Each is another mirror's. A copy that goes on with other sources has all its fellows doubted.
+		snapshots := snapshotsAtOne(t, u, 7)
+		next := func() (c Config) {
+			c, snapshots = snapshots[0], snapshots[1:]
+			return c
+		}
 		u.refuse()
-		slow := copyOf(t, snapshot)
+		slow := next()
 		slow.TrustOwnDisk = true
 		peer := start(t, slow)
-		start(t, copyOf(t, snapshot), peer.url).expect("/latest", http.StatusServiceUnavailable, nil)
+		start(t, next(), peer.url).expect("/latest", http.StatusServiceUnavailable, nil)
 
 		site := func(sources ...URL) *running {
-			c := copyOf(t, snapshot)
+			c := next()
 			c.Source = sources
 			return start(t, c)
 		}
