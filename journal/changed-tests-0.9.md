@@ -83,3 +83,14 @@ Besides what it restored, the reader changed three tests, and nobody has checked
 |---|---|
 | `TestABackupsRevisionsKeepTheirIDs` | A backup now has the request's digest, so the rerun of a reverted job gets its old revision, as it does with the log, and not exit 2. The test wants that number, nothing staged, and exit 2 for other files under that id. |
 | `TestAPublishWhoseLeaderPauses…`, both | They let the first call's probes end before the fault, in no simulated time. [The limits are the same.](steady-tests.md#the-last-fixes-before-090) |
+
+## The last changes
+
+A further model read these, and found each as strict.
+
+| Test | Verdict |
+|---|---|
+| `TestARestoredMirrorBelievesNoServerThatIsBehindToo` | Its sites were copies of one disk, so the first to go on with other sources had the rest doubted. Each now has its own. The assertions are the same, and three planted faults were caught. No test now has clones of one disk with other sources, of which the later ones give 503 while the origin is down. |
+| `TestABackupsRevisionsKeepTheirIDs` | Its exit 2 for an identical rerun was the bug. It no longer has a backup with no digests. |
+| The tests of a paused leader | The same limits, counted once an earlier call's probes have been answered. |
+| The simulator's `owedProof` | It exempts only the new state, which another test covers. It and the new check of what readers are shown rely on the product's own `marked` and `mayAnswer`. |

@@ -35,3 +35,28 @@ so the kernel gave the same file system again. That repeats by hand with `unshar
 An addition to a stage now can, and so took 2.6 s where the test demands 4 to 4.7. It sends a take-out instead, with the same limits. No second reader has checked that.
 
 **The outside check of the promises** ran four seeds after most fixes, with nothing tolerated. Two failed its rule for visits: a polling dnf kept a lost version, and one apt update named two versions. b5684432 mends the first, and the second only for apt on one connection, so one seed [still fails](bugs/one-apt-update-names-two-versions.md).
+
+## The second set of testers
+
+Four new models tested the code after the work on speed, for about 55 minutes each. Five more then took the fixes as they landed, for half an hour each.
+
+| Tested | Finds | Notes |
+|---|---|---|
+| The core under bursts, with a record checked against the promises | 11: 6 wrong answers, 5 others | Nine runs of about 11,000 versions lost and mixed nothing. |
+| Clients and the redirector | 18: 13 wrong answers, 5 others | Seven pass on 0.8.0. |
+| Stages, reruns and recovery | 18: 13 losses, 1 wrong answer, 1 leak, 3 refusals | Nearly all were a rerun or a kept stage that undid a revert. |
+| Limits, indexes and the search for keys | 12: 4 wrong verdicts, 4 leaks, 3 of memory or disk, 1 stall | |
+| The fixes to readers | 13: 7 wrong answers, 6 others | All were regressions. |
+| The fixes to mirrors | 7: 3 wrong answers, 4 outages | The outages were regressions. |
+| The fixes to guards | 11: 1 loss, 4 wrong answers, 1 leak, 3 of memory, 2 refusals | |
+| The fixes to recovery | 7: 5 losses, 1 wrong answer, 1 stall | |
+| The fixes of those finds | 12: 1 loss, 6 wrong answers, 5 others | All in plain use. |
+
+**What that shows.** The finds haven't thinned out, and they come from two places where the product must guess.
+One is whether a request is a rerun, once a recovery has lost part of the history. The other is where a stock client's command begins, which every fix for one tool got wrong for another.
+Consensus, the store and the transfer of versions gave no find. A comparer that ran every short script of downloads against three builds found in 40 s what single cases had missed.
+
+**The quiet lag** is unchanged. With the same command and one seed, in turns, the slowest fast mirror of the first four publishes took 1.27, 1.18 and 1.16 s on 0.8.0, and 1.17, 1.17 and 1.18 s on aa0746631.
+
+**The lab's judge** gained rules for indexes, write-once paths, jobs' keys and the redirector, and a prepared landing. It caught four planted bugs, and no real one in 24 runs.
+Its first stage had 2,500 files and was never prepared, which only a print in the origin showed.
