@@ -94,3 +94,5 @@ A further model read these, and found each as strict.
 | `TestABackupsRevisionsKeepTheirIDs` | Its exit 2 for an identical rerun was the bug. It no longer has a backup with no digests. |
 | The tests of a paused leader | The same limits, counted once an earlier call's probes have been answered. |
 | The simulator's `owedProof` | It exempts only the new state, which another test covers. It and the new check of what readers are shown rely on the product's own `marked` and `mayAnswer`. |
+
+`TestACacheServesTheClientTagsAndTakedowns` failed once: the takedown cut off the download with which it was polling for 451, as it should. It now polls again after a 200 that is cut, and fails on any other error as before.

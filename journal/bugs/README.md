@@ -128,10 +128,10 @@ A number with several causes has a page for each.
 | [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed, if this was its cause: the first sighting's messages were not kept |
 | [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
 | [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | fixed, but for copy-on-write file systems and a folder with no room for a reserve |
-| [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed |
+| [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed (a wait of 20 to 60 s remains when more than eight relays keep requests waiting and give nobody anything, or all freeze in the middle of a change) |
 | [111. Publishes were unfinished on 1 Mbit/s when a run ended](111-unfinished-on-slow-links.md) | only slow |
 | [112. `slow outlast` and `slow first-copy` miss their limits on some seeds](112-slow-scenarios-miss-their-targets.md) | only slow |
-| [113. Anyone can ask as a mirror, and readers behind a proxy can slow publishing](113-anyone-can-ask-as-a-mirror.md) | only slow; no promise is broken |
+| [113. Anyone can ask as a mirror, and readers behind a proxy can slow publishing](113-anyone-can-ask-as-a-mirror.md) | fixed for the asker's word; a proxy still needs `upload_limit` |
 | [114. Clean-up passes `--disk-limit`, and a full Btrfs volume can stay full](114-full-disks.md) | partly fixed |
 | [115. The leader's memory grows with retained versions, and slow peers can hold a fast mirror](115-memory-and-slow-peers.md) | only costly and slow |
 
@@ -520,7 +520,7 @@ Those that had no page above.
 | [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | fixed, but for a mirror that nothing names |
 | [A backup's stage lands twice, and undoes a revert](limit-backup-revives-landed-stage.md) | fixed |
 | [The oldest of a majority of old disks only says "electing a leader"](oldest-disk-says-electing.md) | fixed |
-| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | partly fixed (small requests still go first) |
+| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | fixed |
 | [A server with room says that it is busy as a takedown arrives](takedown-answers-busy.md) | fixed |
 | [A takedown takes effect only once the one before it is saved](v6-order-waits-for-the-one-before.md) | fixed |
 | [One unreachable mirror makes `recover` give up all that are silent](v6-silent-mirrors-are-all-or-nothing.md) | fixed |
@@ -668,7 +668,7 @@ Those that had no page above.
 | [Interrupted fork recovery can't be repeated](interrupted-fork-recovery-cant-be-repeated.md) | fixed |
 | [An interrupted publish lands twice after a recovery](interrupted-publish-lands-twice-after-recover.md) | fixed |
 | [`recover` ends a key early when stamps have run ahead](key-expires-early-in-a-recovery.md) | fixed |
-| [A key in a larger archive was published](key-in-a-larger-archive-is-published.md) | partly fixed (not far into a package) |
+| [A key in a larger archive was published](key-in-a-larger-archive-is-published.md) | partly fixed (not far into a package that lists no key's file) |
 | [Killed adoption keeps the copys mode](killed-adoption-keeps-the-copys-mode.md) | fixed |
 | [Killed export loses large download](killed-export-loses-large-download.md) | fixed |
 | [A killed job is told a version that a recovery lost](killed-job-is-told-a-lost-version.md) | fixed |
@@ -693,8 +693,8 @@ Those that had no page above.
 | [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | fixed |
 | [Long symlink stops exports on xfs](long-symlink-stops-exports-on-xfs.md) | fixed |
 | [A store that had lost a chunk list said that it had complied](lost-chunk-list-counts-as-complied.md) | fixed |
-| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | partly fixed (the retired key can still use up tags' and write-once names for a week) |
-| [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | partly fixed (not for the head or a stage) |
+| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | fixed, but for names, which the retired key can use up for a week; no fix keeps the promise that a name has one meaning |
+| [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | partly fixed (not for the head) |
 | [Without `--depends`, an index landed without its package](manuals-index-lands-without-its-package.md) | fixed |
 | [Many chunk lists blocked all takedowns](many-chunk-lists-block-takedowns.md) | fixed |
 | [A mark on a rolled-back disk proves it current](mark-on-a-rolled-back-disk-loses-a-publish.md) | fixed |
@@ -800,7 +800,7 @@ Those that had no page above.
 | [A revoked key's copy ran on](revoked-keys-copy-runs-on.md) | fixed |
 | [Rootless pacstrap cant pin](rootless-pacstrap-cant-pin.md) | fixed |
 | [A rotation stopped a cache behind a CDN](rotation-kills-cache-behind-cdn.md) | fixed |
-| [Stamps that have run away have no way back](runaway-stamps-have-no-way-back.md) | open |
+| [Stamps that have run away have no way back](runaway-stamps-have-no-way-back.md) | fixed for the nodes' clocks; a path that changes twice a second still runs ahead |
 | [A script reverts the number that its empty publish printed](script-reverts-another-publishers-version.md) | fixed |
 | [An export's scrub made a downstream mirror delete a good file](scrub-makes-downstream-delete-a-good-file.md) | fixed |
 | [Second recover deletes backup's tags](second-recover-deletes-backups-tags.md) | fixed |
@@ -884,7 +884,7 @@ Those that had no page above.
 | [The drills stop at two right refusals](drills-stop-at-two-right-refusals.md) | fixed |
 | [An export's scrub passed over a deleted file](export-never-restores-a-deleted-file.md) | fixed |
 | [An export went on offering a version that a recovery gave up](export-offers-a-version-that-was-given-up.md) | fixed |
-| [A stage that is sent on a few connections starves a reader](few-stages-starve-a-reader.md) | open |
+| [A stage that is sent on a few connections starves a reader](few-stages-starve-a-reader.md) | fixed |
 | [A fix that is in two stages blocks a landing from its tree](fix-in-two-stages-blocks-a-landing.md) | fixed |
 | [A mirror states a full disk in two wordings](full-disk-is-stated-late.md) | fixed |
 | [A client that half-closes its connection gets a cut download](half-closed-client-is-cut.md) | fixed |
@@ -892,7 +892,7 @@ Those that had no page above.
 | [A killed `--when-spread` put its own files under embargo](killed-when-spread-embargoes-its-own-files.md) | fixed |
 | [The fault runner takes a right refusal for a broken promise](lab-editor-meets-the-undo-guard.md) | fixed |
 | [A late takedown was recorded under a stage's inner path](late-takedown-names-a-stages-inner-path.md) | fixed |
-| [A leader keeps the lead while it recounts](leader-keeps-the-lead-while-it-recounts.md) | partly fixed (not without a majority of others) |
+| [A leader keeps the lead while it recounts](leader-keeps-the-lead-while-it-recounts.md) | partly fixed (not for a lost pack on a lone node or a bare majority) |
 | [A node that was left behind misses what the recovery lacks](left-behind-node-misses-what-the-recovery-lacks.md) | fixed |
 | [A tag's name that survives nowhere can be used again](limit-lost-tag-name-is-used-again.md) | partly fixed (a name that no log, backup, mirror or note has) |
 | [A mirror with no room for the next version beside its own stays behind](mirror-needs-room-for-two-versions.md) | no fix possible |
@@ -901,7 +901,7 @@ Those that had no page above.
 | [A publish whose leader pauses waits 5.5 s](paused-leader-is-asked-late.md) | fixed |
 | [Pieces of a taken-down file were given while the counts were in doubt](pieces-given-during-a-recount.md) | fixed |
 | [A pledged mirror loses `/latest` at a restart](pledged-mirror-loses-latest-at-a-restart.md) | fixed |
-| [A power cut beside a full node stops publishing](power-cut-beside-a-full-node.md) | open |
+| [A power cut beside a full node stops publishing](power-cut-beside-a-full-node.md) | fixed |
 | [A publish fails when the lead goes to a node on 0.6.0](publish-fails-when-the-lead-goes-to-an-old-node.md) | fixed |
 | [Reads fail on a very slow link with a long queue](reads-fail-behind-a-long-queue.md) | partly fixed (1 read in 12 still fails, and so does one behind a queue of minutes) |
 | [The record lost paths while disks were full, and a fork's other acts](record-loses-paths-on-full-disks.md) | fixed |
@@ -916,14 +916,14 @@ Those that had no page above.
 | [A file that is rewritten unchanged blocks deletions](rewritten-unchanged-file-blocks-deletions.md) | fixed |
 | [`rotate` erased a file that a retired key had only withheld](rotate-erases-a-withheld-file.md) | fixed |
 | [A builder's third run undoes a revert](second-rerun-of-a-builder-undoes-a-revert.md) | fixed |
-| [Sockets take a small mirror past 200 MiB](sockets-pass-a-small-mirrors-memory.md) | open |
+| [Sockets take a small mirror past 200 MiB](sockets-pass-a-small-mirrors-memory.md) | fixed for a crowd of downloads; bytes in flight still come on top |
 | [A staged index lands without a package that was staged after it](staged-index-outlives-a-later-package.md) | fixed |
 | [`stat` kept a mount's taken-down file readable](stat-keeps-a-mounts-taken-down-file-readable.md) | fixed |
 | [`status --wait` passes a version under an uncommitted tail](status-wait-passes-a-version-under-an-uncommitted-tail.md) | fixed |
 | [A silent mirror's time comes on top of an election](survey-waits-after-the-election.md) | fixed |
 | [Each takedown emptied every cache](takedown-empties-every-cache.md) | fixed |
 | [`takedown` gave up on nodes that were about to comply](takedown-ends-before-an-idle-upload.md) | fixed |
-| [`takedown` said that all had complied, though some servers are in no report](takedown-report-leaves-servers-out.md) | partly fixed |
+| [`takedown` said that all had complied, though some servers are in no report](takedown-report-leaves-servers-out.md) | fixed, for every server that is given a key; no fix is possible for the others |
 | [An unproven node wins the election, and gives way](unproven-node-wins-the-election.md) | fixed |
 | [An unreadable object keeps withdrawn bytes in its pack](unreadable-object-keeps-withdrawn-bytes.md) | fixed |
 | [With `--unsigned`, a mirror can have its own package installed](unsigned-source-takes-a-forged-package.md) | fixed |
@@ -999,7 +999,7 @@ Those that had no page above.
 | [A respin and then any revision is refused](respin-then-any-revision-is-refused.md) | fixed |
 | [A primary.xml that is staged again is not checked](restaged-primary-is-not-checked.md) | fixed |
 | [A rolled-back node gives an old version after a restart](restart-ends-a-mandates-silence.md) | fixed (by undoing the change that caused it, before its release) |
-| [A node that did without an object can't restart beside a dead node](restart-stalls-past-a-lost-object.md) | partly fixed (not for damage that no start has met) |
+| [A node that did without an object can't restart beside a dead node](restart-stalls-past-a-lost-object.md) | fixed |
 | [A download that resumes at a CDN mixes a file](resume-at-a-cdn-mixes-a-file.md) | fixed |
 | [The test of a rebooted node sometimes rotted every copy](rot-test-rots-every-copy.md) | fixed |
 | [A saved tar was refused if a folder had replaced a symlink](saved-tar-is-refused.md) | fixed |
@@ -1042,11 +1042,13 @@ Those that had no page above.
 | [An abandoned download lets one read push out a cache's popular files](abandoned-download-lets-one-read-push-out-a-caches-hot-files.md) | fixed |
 | [An add-only key replaces a file through a stage](add-only-key-replaces-a-file-through-a-stage.md) | fixed |
 | [`--allow-mass-delete` publishes a restored file](allow-mass-delete-publishes-a-restored-file.md) | fixed |
+| [Behind a cache, apt keeps a lost index](apt-behind-a-cache-keeps-a-lost-index.md) | a fault of the manual, which is mended; no server can tell |
 | [apt is sent back to a dead mirror by a peer](apt-is-sent-back-to-a-dead-mirror-by-a-peer.md) | fixed |
+| [An apt list that was cut in mid-line landed](apt-list-that-is-cut-in-mid-line-lands.md) | fixed |
 | [An apt proxy gets translations of another version](apt-proxy-gets-translations-of-another-version.md) | fixed |
 | [apt that retries keeps missing a new repository](apt-that-retries-keeps-missing-a-new-repository.md) | fixed |
 | [apt's update fails with kept lists and a mirror that is behind](apt-update-fails-with-kept-lists-and-a-behind-mirror.md) | fixed |
-| [One `/at/` URL gave two versions](at-a-time-gives-two-versions.md) | fixed, but for a moment after a late commit |
+| [One `/at/` URL gave two versions](at-a-time-gives-two-versions.md) | fixed |
 | [A malformed .slipwaypartial is blamed on .slipwayignore](bad-slipwaypartial-is-blamed-on-slipwayignore.md) | fixed |
 | [A mirror behind a balancer is told that its version was taken](balanced-mirror-is-told-its-version-was-taken.md) | fixed |
 | [A Berkeley DB file named Packages is refused](berkeley-db-named-packages-is-refused.md) | fixed |
@@ -1054,13 +1056,16 @@ Those that had no page above.
 | [A broken list lands if the tree has its copy](broken-list-lands-if-the-tree-has-its-copy.md) | fixed |
 | [A builder's next job lands a reverted package](builders-next-job-lands-a-reverted-package.md) | fixed |
 | [Builders starve once a stage is prepared](builders-starve-once-a-stage-is-prepared.md) | fixed |
+| [A busy mirror passes its memory while it catches up](busy-mirror-passes-its-memory-while-it-catches-up.md) | open |
 | [A cache fetches an old origin's checkpoint for ever](cache-fetches-an-old-origins-checkpoint-for-ever.md) | fixed |
 | [A cache has no config file](cache-has-no-config-file.md) | fixed |
 | [A cache that uses up the inodes stays on its version](cache-that-uses-up-the-inodes-stays-on-its-version.md) | fixed |
-| [A CDN that hides a range splices a download](cdn-that-hides-a-range-splices-a-download.md) | fixed for curl that is sent to a mirror, and for wget behind nginx or Varnish 7.1; open for wget behind a cache that names itself, and for Wget2 |
+| [A CDN that hides a range splices a download](cdn-that-hides-a-range-splices-a-download.md) | fixed for curl and wget 1 while a mirror of 0.9.0 has the file; otherwise only for wget behind nginx or Varnish 7.1 |
 | [check-indexes ignores .slipwaypartial](check-indexes-ignores-slipwaypartial.md) | fixed |
 | [check-indexes passes a stale repodata.json.zst](check-indexes-passes-a-stale-conda-zst.md) | fixed |
+| [A clean-up job's rerun deleted a restored file again](cleanup-jobs-rerun-deletes-a-restored-file-again.md) | fixed |
 | [A clock that is set back lets a landing undo a revert](clock-set-back-lets-a-landing-undo-a-revert.md) | fixed |
+| [A step of the clock while a node is down ends its mark](clock-step-while-a-node-is-down-ends-its-mark.md) | the product does as its manual says; the lab's judge doesn't allow for it |
 | [A closed installer image beneath `dists` is published](closed-installer-image-beneath-dists-is-published.md) | fixed |
 | [The garbage collector takes most of a busy relay's CPU](collector-takes-a-busy-relays-cpu.md) | fixed |
 | [A command that looks like a poll is mixed](command-that-looks-like-a-poll-is-mixed.md) | partly fixed; no rule can fix the rest |
@@ -1070,10 +1075,13 @@ Those that had no page above.
 | [A copy that is run again is refused for its source](copy-run-again-is-refused-for-its-source.md) | fixed |
 | [`mirror --once` gives up on a checkpoint that is cut](cron-mirror-gives-up-on-a-cut-checkpoint.md) | fixed |
 | [A cron mirror with a source stops for good after `rotate`](cron-mirror-with-a-source-stops-for-good-after-rotate.md) | fixed |
+| [A cut apt list lands in place of an empty one](cut-apt-list-lands-in-place-of-an-empty-one.md) | open; no fix is possible without refusing sound lists |
 | [A redirector that is cut off gives icons of another version](cut-off-redirector-gives-icons-of-another-version.md) | fixed |
+| [A cut pacman database in tar or compress landed](cut-pacman-database-in-tar-or-compress-lands.md) | fixed |
 | [A cut pacman database lands behind its symlink](cut-pacman-database-lands-behind-its-symlink.md) | fixed |
 | [A damaged audit log fails every later backup](damaged-audit-log-fails-every-later-backup.md) | fixed |
 | [A damaged audit log lets a landing undo a revert](damaged-audit-log-lets-a-landing-undo-a-revert.md) | fixed |
+| [A `.db` beside its archive disagrees with its sums](db-download-beside-its-archive-disagrees-with-its-sums.md) | fixed |
 | [A dead spare source blanks `/latest` after a reboot](dead-spare-source-blanks-latest-after-a-reboot.md) | fixed |
 | [A Debian-sized origin passes its memory](debian-sized-origin-passes-its-memory.md) | fixed |
 | [Deep names in an index kill the origin](deep-names-in-an-index-kill-the-origin.md) | fixed |
@@ -1085,12 +1093,18 @@ Those that had no page above.
 | [dnf under mock gets two versions](dnf-under-mock-gets-two-versions.md) | fixed |
 | [dnf 4 installs from the origin while the mirrors are behind](dnf4-installs-from-the-origin-while-mirrors-are-behind.md) | fixed |
 | [dnf 5 is mixed while it asks about a key](dnf5-is-mixed-while-it-asks-about-a-key.md) | fixed |
+| [dnf 5 with four changed repositories stays stale](dnf5-with-four-changed-repositories-stays-stale.md) | fixed |
+| [dnf 5 with many signed repositories stays stale](dnf5-with-signed-repositories-stays-stale.md) | open; 0.8.0 passes |
+| [A download after a `.db` file disagrees with its sums](download-after-a-db-file-disagrees-with-its-sums.md) | fixed |
+| [A download disagrees with a checksum of another name](download-disagrees-with-a-checksum-of-another-name.md) | fixed |
+| [A download named .img.7z keeps other downloads old](download-named-img-7z-keeps-other-downloads-old.md) | fixed, and in no release |
 | [A download, another, and then its sums disagree](download-then-another-then-its-sums-disagree.md) | fixed |
 | [Dropping a revoked key ends an embargo](dropping-a-revoked-key-ends-an-embargo.md) | fixed |
 | [Dropping an architecture is refused](dropping-an-architecture-is-refused.md) | fixed |
 | [A dry run compares every tag with the head](dry-run-compares-every-tag-with-the-head.md) | fixed |
 | [A dry run passes a tar's hard-linked index](dry-run-passes-a-tars-hard-linked-index.md) | fixed |
 | [A dry run with a new .slipwaypartial exits 6](dry-run-with-a-new-slipwaypartial-exits-6.md) | fixed |
+| [Each deletion read every conda shard](each-deletion-reads-every-conda-shard.md) | fixed |
 | [Each publish reads every repository](each-publish-reads-every-repository.md) | fixed |
 | [Each small publish costs a request to every relay](each-small-publish-costs-a-request-to-every-relay.md) | fixed |
 | [An embargo and an open stage both take a file](embargo-and-open-stage-both-take-a-file.md) | fixed |
@@ -1101,17 +1115,24 @@ Those that had no page above.
 | [An export dates an index back at its next change after a recovery](export-dates-an-index-back-after-its-next-change.md) | fixed |
 | [A failed reload is missing from `/status`](failed-reload-is-missing-from-status.md) | fixed |
 | [A failed `revoke` takes effect at a later recovery](failed-revoke-takes-effect-at-a-later-recovery.md) | fixed |
+| [A far micromamba with six channels stays stale](far-micromamba-with-six-channels-stays-stale.md) | fixed |
+| [A far parallel pacman with many repositories stays stale](far-parallel-pacman-with-many-repositories-stays-stale.md) | fixed |
+| [A far site that reboots beside a silent origin never gives `/latest`](far-site-that-reboots-beside-a-silent-origin-never-gives-latest.md) | fixed |
 | [An empty list's first package is refused if the pool is elsewhere](first-package-of-an-empty-list-is-refused-if-the-pool-is-elsewhere.md) | open |
 | [The first returned stage is too old to land](first-returned-stage-is-too-old-to-land.md) | fixed |
+| [A restored disk that fits its mark shows one version less](fitting-mark-shows-one-version-less.md) | fixed |
+| [Five downloads and then their sums disagree](five-downloads-then-their-sums-disagree.md) | fixed |
 | [A fix to a staged file makes the stage start over](fix-to-a-staged-file-makes-the-stage-start-over.md) | fixed |
 | [A flat repository beneath dists is refused](flat-repository-beneath-dists-is-refused.md) | fixed |
+| [A folder that 0.8.0 deleted let a symlink rewrite a write-once path](folder-deleted-before-the-upgrade-lets-a-symlink-rewrite-a-write-once-path.md) | fixed, but for a link to over 10,000 paths or a file that is put behind it later |
 | [The follow script deletes `.slipwaypartial`](follow-script-deletes-slipwaypartial.md) | fixed |
 | [A former symlink counts as write-once, and splices a download](former-symlink-counts-as-write-once-and-splices.md) | fixed |
 | [A frozen mirror makes `pin` miss a new folder](frozen-mirror-makes-pin-miss-a-new-folder.md) | fixed |
 | [With two mirrors frozen, dnf's downloads went to the origin](frozen-mirrors-send-dnf-to-the-origin.md) | fixed |
+| [A frozen node hides the origin's objection from a far site](frozen-node-hides-the-origins-objection-from-a-far-site.md) | fixed |
 | [A frozen redirector stalls its clients](frozen-redirector-stalls-its-clients.md) | fixed under the package's unit |
 | [A frozen source holds up every other source's checkpoint](frozen-source-holds-up-every-checkpoint.md) | fixed |
-| [A full copy-on-write disk forgets the month's traffic](full-copy-on-write-disk-forgets-the-months-traffic.md) | fixed for a restart; a reboot on such a disk still forgets |
+| [A full copy-on-write disk forgets the month's traffic](full-copy-on-write-disk-forgets-the-months-traffic.md) | fixed for a restart; a reboot on a disk that takes no write at all still forgets |
 | [A full disk ends HTTPS](full-disk-ends-https.md) | fixed |
 | [A full export can't be freed by an exclusion](full-export-cant-be-freed-by-an-exclusion.md) | fixed |
 | [A full export with its state on that disk stays for good](full-export-with-its-state-on-that-disk-stays-for-good.md) | fixed |
@@ -1120,41 +1141,63 @@ Those that had no page above.
 | [A peer with a full disk gave no index, and passed its health check](full-peer-gives-503-and-passes-healthz.md) | fixed |
 | [A full mirror that rests repairs nothing](full-resting-mirror-repairs-nothing.md) | fixed |
 | [The git recipe is refused when a folder empties](git-recipe-is-refused-when-a-folder-empties.md) | fixed |
+| [Versions that a recovery lacks free their write-once names](given-up-versions-free-their-write-once-names.md) | fixed, wherever a server in reach knows the names; no fix is possible before that |
 | [Many grants at once time out at a far origin](grants-time-out-at-a-far-origin.md) | fixed |
 | [apt that came by HTTP is sent to an HTTPS mirror](http-apt-is-sent-to-an-https-mirror.md) | fixed |
 | [`immutable add` reads no audit log past a recovery](immutable-add-reads-no-audit-log-past-a-recovery.md) | fixed |
 | [A taken-down file counts as rewritten](immutable-calls-a-taken-down-file-rewritten.md) | fixed |
 | [An index behind three symlinks is unchecked](index-behind-three-symlinks-is-unchecked.md) | fixed |
+| [An index in another compression than its name's landed](index-in-another-compression-than-its-name-lands.md) | fixed |
+| [An index with a damaged header or trailer landed](index-with-a-damaged-header-or-trailer-lands.md) | fixed |
 | [An interrupted takedown makes a later one erase the wrong file](interrupted-takedown-makes-a-later-one-erase-the-wrong-file.md) | fixed |
 | [A machine with only IPv6 was sent to a mirror with only IPv4](ipv6-only-reader-is-sent-to-an-ipv4-mirror.md) | fixed |
+| [A job was refused after the revert of a package named log4cplus](job-is-refused-after-the-revert-of-a-package-named-log4cplus.md) | fixed |
 | [A job that is run again reverts somebody else's version](job-run-again-reverts-somebody-elses-version.md) | fixed |
 | [A job that is run again with a new key is dropped](job-run-again-with-a-new-key-is-dropped.md) | fixed |
+| [A job that landed its own stage undid a revert](job-that-lands-its-own-stage-undoes-a-revert.md) | fixed |
+| [A job that rewrote a conda, pip or Helm index was refused after another's revert](job-that-rewrites-a-conda-pip-or-helm-index-is-refused-after-anothers-revert.md) | fixed |
+| [A job that rewrote rpm metadata was refused after another's revert](job-that-rewrites-rpm-metadata-is-refused-after-anothers-revert.md) | fixed |
+| [A job that ran repo-add was refused after another's revert](job-that-runs-repo-add-is-refused-after-anothers-revert.md) | fixed |
 | [A job that was staged at a recovery is run again, and undoes a revert](job-that-was-staged-at-a-recovery-is-run-again-and-undoes-a-revert.md) | fixed |
 | [A job with other prefixes forgets its id](job-with-other-prefixes-forgets-its-id.md) | fixed |
 | [A job's rerun after the upgrade undoes a revert](jobs-rerun-after-the-upgrade-undoes-a-revert.md) | fixed |
+| [A job's rerun replaced a reverted keyring or index.html](jobs-rerun-replaces-a-reverted-keyring-or-index-html.md) | fixed |
+| [A job's rerun that raced the revert undid it](jobs-rerun-that-races-the-revert-undoes-it.md) | fixed |
+| [A rerun with a numbered package undid the revert of sources.list](jobs-rerun-with-a-numbered-package-undoes-the-revert-of-sources-list.md) | fixed |
+| [A rerun with a zipped log undid the revert of an index](jobs-rerun-with-a-zipped-log-undoes-the-revert-of-an-index.md) | fixed, but for other bytes beside another numbered archive |
 | [A job's `revert --of-id` undoes another job's version](jobs-revert-of-id-undoes-another-jobs-version.md) | fixed |
 | [`keep_free` blocks repairs](keep-free-blocks-repairs.md) | fixed |
 | [`keep_free` without a unit keeps nothing](keep-free-without-a-unit-keeps-nothing.md) | fixed |
+| [`--keep-times` reads the whole audit log](keep-times-reads-the-whole-audit-log.md) | open |
 | [`--keep-times` searches every version for each folder](keep-times-searches-every-version-for-each-folder.md) | fixed |
 | [Kept snapshots make each fix read indexes](kept-snapshots-make-each-fix-read-indexes.md) | fixed |
 | [A key from a pipe is read twice](key-from-a-pipe-is-read-twice.md) | fixed |
+| [A key in a .deb with no md5sums was published](key-in-a-deb-with-no-md5sums-is-published.md) | fixed |
+| [A key in a file from zstd --long=31 was published](key-in-a-long-zstd-is-published.md) | fixed |
+| [A key in a small xz or bzip2 file was published](key-in-a-small-xz-or-bzip2-is-published.md) | fixed |
+| [A key in a v7 tar or a binary cpio was published](key-in-a-v7-tar-or-binary-cpio-is-published.md) | fixed |
+| [A key in a zip's member after a .gz was published](key-in-a-zip-member-after-a-gz-is-published.md) | fixed |
 | [A mirror with no key keeps a missed takedown to itself](keyless-mirror-keeps-a-missed-takedown-to-itself.md) | fixed |
+| [A keyless mirror waits behind every small read on a full link](keyless-mirror-waits-behind-every-small-read-on-a-full-link.md) | fixed |
 | [A killed redirector mixes a lone micromamba](killed-redirector-mixes-a-lone-micromamba.md) | fixed |
 | [Landing a stage in parts undoes a revert](landing-in-parts-undoes-a-revert.md) | fixed |
 | [A landing overtakes a `stage remove`](landing-overtakes-a-stage-remove.md) | fixed |
+| [Saving a large checkpoint takes a mirror past its memory](large-checkpoint-passes-a-mirrors-memory.md) | fixed |
 | [A large landing with a tree ignores `--overwrite`](large-landing-with-a-tree-ignores-overwrite.md) | fixed |
 | [A queued push whose key is late takes the link from the sync](late-key-keeps-a-queued-push-going.md) | fixed |
 | [A later revision that excludes a folder cancels its check](later-revision-that-excludes-a-folder-cancels-its-check.md) | fixed |
 | [`/latest` sticks after a recovery, with `origin_urls`](latest-sticks-after-a-recovery-with-origin-urls.md) | fixed |
 | [`/latest` sticks when a peer leaves, beside an origin that takes only GET](latest-sticks-when-a-peer-leaves-beside-a-get-only-origin.md) | fixed |
 | [A limit that a reload sets charges all past traffic](limit-set-by-a-reload-charges-all-past-traffic.md) | fixed |
-| [A list lands ahead of its whole pool](list-lands-ahead-of-its-whole-pool.md) | open |
+| [A list lands ahead of its whole pool](list-lands-ahead-of-its-whole-pool.md) | fixed, but for an apt list with no `Release` |
 | [A list or Release that apt can't parse replaces a sound one](list-or-release-that-apt-cant-parse-replaces-a-sound-one.md) | fixed |
 | [A list with a wrong prefix replaces a working one](list-with-a-wrong-prefix-replaces-a-working-one.md) | fixed |
 | [A lone dnf is mixed beside a missing repository](lone-dnf-is-mixed-beside-a-missing-repository.md) | fixed |
 | [A lone dnf 5 stays on the old version](lone-dnf5-stays-on-the-old-version.md) | fixed |
 | [A lone pacman with parallel downloads is mixed](lone-parallel-pacman-is-mixed.md) | fixed |
 | [A lone zypper is taken for a crowd](lone-zypper-is-taken-for-a-crowd.md) | fixed |
+| [A long burst hides a tagged version's date](long-burst-hides-a-tagged-versions-date.md) | fixed |
+| [Files of 5 MB from zstd --long=31 still took the publisher gigabytes](long-zstd-files-of-5-mb-still-take-the-publisher-gigabytes.md) | fixed |
 | [Machines at one address are mixed](machines-at-one-address-are-mixed.md) | fixed for apt and pacman; a limit for dnf 4 and zypper |
 | [Many copies at once pass the origin's memory](many-copies-at-once-pass-the-origins-memory.md) | fixed |
 | [Many jobs' keys stop every `revoke`](many-jobs-keys-stop-every-revoke.md) | fixed |
@@ -1162,6 +1205,8 @@ Those that had no page above.
 | [Many rpm databases hold up every publish after a restart](many-rpm-databases-hold-every-publish-after-a-restart.md) | fixed |
 | [Many takedowns at once pass the origin's memory](many-takedowns-at-once-pass-the-origins-memory.md) | fixed |
 | [`member remove` after a recovery shut a missed mirror out](member-remove-after-a-recovery-shuts-a-missed-mirror-out.md) | fixed |
+| [`member remove` that is run again leaves the online key](member-remove-that-is-run-again-leaves-the-online-key.md) | fixed |
+| [micromamba keeps getting 410 after a recovery](micromamba-keeps-getting-410-after-a-recovery.md) | fixed |
 | [micromamba mixes a sharded channel](micromamba-mixes-a-sharded-channel.md) | fixed |
 | [A mirror that has a version before the leader's store is unlisted](mirror-ahead-of-the-leader-is-unlisted.md) | fixed |
 | [A mirror's dry run refuses a disk limit that would do](mirror-dry-run-refuses-a-limit-that-would-do.md) | fixed |
@@ -1175,60 +1220,98 @@ Those that had no page above.
 | [A mount's readers wait a timeout each, in turn](mounts-readers-wait-a-timeout-each-in-turn.md) | fixed |
 | [A name that was deleted before its pattern splices a download](name-deleted-before-the-pattern-is-reused-and-splices.md) | fixed |
 | [A narrow key's symlink bans names outside its prefix](narrow-keys-symlink-bans-names-outside-its-prefix.md) | fixed |
+| [A new component's list, and then its Release, landed with no pool](new-components-list-then-its-release-lands-with-no-pool.md) | fixed |
 | [A new conda gets the last command's version](new-conda-gets-the-last-commands-version.md) | fixed |
-| [A working copy's new deletion is taken for a reverted one](new-deletion-is-taken-for-a-reverted-one.md) | open; it has no test of its own yet |
+| [A working copy's new deletion is taken for a reverted one](new-deletion-is-taken-for-a-reverted-one.md) | no fault of the product; the lab's workload is mended |
 | [A new folder isn't found while the mirrors are behind](new-folder-is-not-found-while-mirrors-are-behind.md) | fixed |
 | [A mirror whose lanes are new reads a version twice](new-lanes-bring-a-version-twice.md) | fixed |
+| [A new redirector never starts while the origin is down](new-redirector-never-starts-while-the-origin-is-down.md) | fixed |
 | [Before the first publish, a redirector said that no source was answering](new-redirector-says-no-source-answers.md) | fixed |
 | [An odd conda index stops all large indexes](odd-conda-index-stops-all-large-indexes.md) | fixed |
-| [Revisions that old nodes acknowledged never come back](old-nodes-revisions-never-come-back.md) | partly fixed (not before an old node is heard) |
+| [`revoke` and `takedown` count an old mirror's unsaved copy](old-mirrors-unsaved-copy-counts.md) | fixed, unless that mirror's disk stalls |
+| [An old node on 0.8.0 is released with its staged revisions](old-node-on-0.8-is-released-with-its-staged-revisions.md) | fixed |
+| [What is only at the end of an old node's log never returns](old-nodes-last-acknowledged-revision-never-returns.md) | fixed |
+| [Revisions that old nodes acknowledged never come back](old-nodes-revisions-never-come-back.md) | fixed, as far as old nodes are in reach; no fix is possible for the others |
 | [An old origin refuses every new suite](old-origin-refuses-every-new-suite.md) | fixed |
 | [An old origin's checkpoint passes a cache's size](old-origins-checkpoint-passes-a-caches-size.md) | fixed |
+| [Old summaries of indexes filled the origin's disk](old-summaries-of-indexes-fill-the-origins-disk.md) | fixed |
+| [`--once` vouches for a restored disk on one source's word](once-vouches-for-a-restored-disk-on-one-sources-word.md) | fixed |
 | [One --allow-missing excuses every later index](one-allow-missing-excuses-later-indexes.md) | fixed |
 | [One apt update names two versions](one-apt-update-names-two-versions.md) | fixed; [parallel clients](parallel-update-names-two-versions.md) have a remainder |
 | [One command under sudo empties the admin's notes](one-command-under-sudo-empties-the-admins-notes.md) | fixed |
-| [One key's index holds another key's file](one-keys-index-holds-anothers-file.md) | open |
+| [One key's index holds another key's file](one-keys-index-holds-anothers-file.md) | open; no fix is possible without a new declaration |
 | [A one-node origin's old disk gives nothing back](one-node-origins-old-disk-gives-nothing-back.md) | fixed |
+| [One node's restart forgets a site's retraction](one-nodes-restart-forgets-a-sites-retraction.md) | fixed |
 | [One rotten staged file kept all an old node's stages back](one-rotten-staged-file-keeps-all-an-old-nodes-stages-back.md) | fixed |
+| [An open stage's returned revisions become an embargo](open-stages-returned-revisions-become-an-embargo.md) | fixed |
 | [The origin dies ahead of the mirrors, and no index is given](origin-dies-ahead-of-the-mirrors-and-no-index-is-given.md) | fixed |
+| [With the origin down, a package that was deleted in a burst is refused](origin-down-after-a-burst-refuses-deleted-packages.md) | fixed |
+| [An origin that is lost in a burst takes every deleted package with it](origin-lost-in-a-burst-refuses-every-deleted-package.md) | fixed |
 | [An overwrite in a stage brings back a deleted file](overwrite-in-a-stage-brings-back-a-deleted-file.md) | fixed |
+| [A package that was deleted in a burst is refused in a later outage](package-deleted-in-a-burst-is-refused-in-a-later-outage.md) | fixed |
+| [A package that was deleted in a burst is sent to no mirror](package-deleted-in-a-burst-is-sent-to-no-mirror.md) | fixed |
 | [A package that contradicts its SHA-512 lands](package-that-contradicts-its-sha512-lands.md) | fixed |
 | [The packaged nginx gives a taken-down package](packaged-nginx-gives-a-taken-down-package.md) | fixed |
 | [The packaged nginx mixes a slow update](packaged-nginx-mixes-a-slow-update.md) | fixed |
-| [A pacman database in a rare compression is unread](pacman-database-in-a-rare-compression-is-unread.md) | fixed, but for lrzip |
+| [**lrzip came later.** It had been put off as a container for five other compressors, but four of those had decoders already, and its own pass of long matches is 40 lines.](pacman-database-in-a-rare-compression-is-unread.md) | None |
 | [pacman gets a stale mirror's signature](pacman-gets-a-stale-mirrors-signature.md) | fixed |
 | [A path with variables pins a version that lacks it](pacman-path-with-variables-pins-a-version-without-it.md) | fixed |
 | [pacman's service forgets a database that it gave](pacman-service-forgets-a-database-that-it-gave.md) | fixed |
 | [pacman's service mixes once a source was left out](pacman-service-mixes-once-a-source-was-left-out.md) | fixed |
 | [pacman's service mixes a refresh round a slow repository](pacman-service-mixes-round-a-slow-repository.md) | fixed |
 | [pacman's service refuses to refresh after the wrapper](pacman-service-refuses-to-refresh-after-the-wrapper.md) | fixed |
+| [A restart of pacman's service mixes a refresh](pacman-service-restart-mixes-a-refresh.md) | fixed |
 | [pacman's update is mixed when a redirector dies](pacman-update-is-mixed-when-a-redirector-dies.md) | fixed |
 | [pacman's third try mixes in a lost version](pacmans-third-try-mixes-in-a-lost-version.md) | fixed |
 | [A padded pacman database is refused](padded-pacman-database-is-refused.md) | fixed |
-| [A parallel update names two versions](parallel-update-names-two-versions.md) | open |
+| [Parallel pacman is mixed after its service restarts](parallel-pacman-is-mixed-after-its-service-restarts.md) | fixed, and in no release |
+| [Parallel pacman is mixed by its service, with no fault](parallel-pacman-is-mixed-by-its-service-with-no-fault.md) | fixed |
+| [A parallel update names two versions](parallel-update-names-two-versions.md) | fixed after a retry, and for conda's downloads; open for a first move, a prompt and micromamba's probes, where a fix was built and lost |
 | [A passing read error loses a missed version](passing-read-error-loses-a-missed-version.md) | fixed |
 | [A chain of patches fills a mirror's disk](patch-chain-fills-a-mirrors-disk.md) | fixed |
 | [A chain of patches with a gap is fetched in vain](patch-chain-with-a-gap-is-fetched-in-vain.md) | fixed |
 | [A pattern freezes a later conda channel](pattern-freezes-a-later-conda-channel.md) | fixed |
 | [A peer that couldn't reach the version gave no index, and passed its health check](peer-without-the-origin-gives-503-and-passes-healthz.md) | fixed |
+| [`pin --at` fails verification beside a rotation](pin-at-beside-a-rotation-fails-verification.md) | fixed |
+| [After a burst, pin sends stock tools to the origin](pin-sends-everybody-to-the-origin-after-a-burst.md) | open |
+| [pip and uv are mixed at the redirector](pip-and-uv-are-mixed-at-the-redirector.md) | fixed |
 | [A poller of fewer repositories stays stale](poller-of-fewer-repositories-stays-stale.md) | fixed |
 | [A poller stays stale while redirectors are of two releases](poller-stays-stale-while-redirectors-are-of-two-releases.md) | open; it ends after 30 minutes, or with the upgrade |
 | [A poller that is out of step is mixed at every version](poller-that-is-out-of-step-is-mixed-at-every-version.md) | fixed; its mirror image is a limit |
 | [A poller that is out of step stays stale](poller-that-is-out-of-step-stays-stale.md) | fixed |
 | [A power cut at a lone redirector mixes an update](power-cut-at-a-lone-redirector-mixes-an-update.md) | fixed |
+| [A power cut parts a download from its signature](power-cut-parts-a-download-from-its-signature.md) | fixed |
 | [A prepared landing passes an index that a fix broke](prepared-landing-passes-an-index-that-a-fix-broke.md) | fixed |
 | [A publish with a long check never lands](publish-with-a-long-check-never-lands.md) | fixed |
+| [Publishes of a million symlinks together passed a node's memory](publishes-of-a-million-symlinks-together-pass-a-nodes-memory.md) | fixed |
+| [Publishes of many symlinks at once still passed the origin's memory](publishes-of-many-symlinks-at-once-still-pass-the-origins-memory.md) | fixed |
 | [Pushes that queue leave a mirror far behind](pushes-that-queue-leave-a-mirror-far-behind.md) | fixed |
 | [A quoted `SLIPWAY_PATH` made the redirector give 404 for everything](quoted-path-variable-gives-404.md) | fixed |
+| [rclone can't download a large file at the redirector](rclone-cant-download-a-large-file-at-the-redirector.md) | no safe fix; a limit, as for any blind resume |
+| [`rclone copyto` stays stale](rclone-copyto-stays-stale.md) | open |
+| [rclone mount cuts a large file in silence](rclone-mount-silently-cuts-a-large-file.md) | fixed, and in no release |
+| [An rclone sync of a repository stays stale](rclone-sync-of-a-repository-stays-stale.md) | fixed |
+| [An rclone sync of many folders stays stale](rclone-sync-of-many-folders-stays-stale.md) | fixed |
+| [A recent time gets 503 while the origin lacks a majority](recent-time-gets-503-while-the-origin-lacks-a-majority.md) | fixed |
 | [`recover` never watches a one-node origin](recover-never-watches-a-one-node-origin.md) | fixed |
 | [`recover` publishes a change that was refused](recover-publishes-a-change-that-was-refused.md) | fixed |
 | [`recover` takes a spent mirror for an empty one](recover-takes-a-spent-mirror-for-an-empty-one.md) | fixed |
+| [A recovered stage replaces a file whose revert has returned](recovered-stage-replaces-a-file-whose-revert-returned.md) | fixed |
+| [A recovered stage undoes a revert that the recovery missed](recovered-stage-undoes-a-returned-revert.md) | fixed |
 | [A recovered stage undoes a revert](recovered-stage-undoes-a-revert.md) | fixed |
+| [A recovery calls a version reverted that never was](recovery-calls-a-version-reverted-that-never-was.md) | fixed |
 | [A recovery ends jobs' keys, and may forget which stages were open](recovery-ends-jobs-keys.md) | open |
+| [A recovery forgets a job's revert that only mirrors had](recovery-forgets-a-jobs-revert-that-only-mirrors-had.md) | fixed, if a log or backup has the job |
+| [A recovery forgets the embargo of a stage that it loses](recovery-forgets-an-embargo.md) | fixed, if any node or backup has the stage; no fix is possible otherwise |
+| [A recovery forgets which jobs were reverted](recovery-forgets-which-jobs-were-reverted.md) | fixed, unless no log or backup has the job and no server has its files |
+| [A recovery lets a rerun undo a later revert](recovery-lets-a-rerun-undo-a-later-revert.md) | fixed, for reverts in the week after the recovery |
+| [A recovery of a long history forgets the newest job's revert](recovery-of-a-long-history-forgets-the-newest-jobs-revert.md) | fixed |
+| [A recovery shuts new apt machines out of a suite with a binary Release.gpg](recovery-shuts-new-apt-out-of-a-suite-with-a-binary-release-gpg.md) | fixed, and in no release |
 | [A recovery that misses a rotation strands readers](recovery-that-misses-a-rotation-strands-readers.md) | partly fixed (not with an outdated `root.key.lists`) |
+| [A redirector that is cut from the origin refuses newly deleted packages](redirector-cut-from-the-origin-refuses-deleted-packages-after-a-burst.md) | fixed |
 | [The redirector expired packages by its own clock](redirector-expires-a-package-during-an-outage.md) | fixed |
 | [The redirector gave 404 for two URLs that it names](redirector-gives-404-for-its-own-advice.md) | fixed |
-| [The redirector gives curl 410 for a retained package](redirector-gives-410-for-a-retained-package.md) | open |
+| [The redirector gives curl 410 for a retained package](redirector-gives-410-for-a-retained-package.md) | fixed |
 | [A retained package gave 404 after nine changes of any symlink](redirector-loses-a-package-after-nine-relinks.md) | fixed |
 | [A redirector that can't reach itself needs every peer](redirector-that-cant-reach-itself-needs-every-peer.md) | fixed |
 | [Redirectors with the manual's peers can't be upgraded in turn](redirectors-with-the-manuals-peers-cant-be-upgraded-in-turn.md) | fixed, with a step in the upgrade |
@@ -1237,14 +1320,22 @@ Those that had no page above.
 | [A Release without the plain list empties apt](release-without-the-plain-list-empties-apt.md) | fixed |
 | [A repeated takedown erases a mended file](repeated-takedown-erases-a-mended-file.md) | fixed |
 | [`repo-add` after a revert is refused](repo-add-after-a-revert-is-refused.md) | fixed |
+| [reprepro's suite still landed ahead of its whole pool](reprepros-suite-still-lands-ahead-of-its-whole-pool.md) | fixed |
+| [A rerun undoes a large revert that only mirrors had](rerun-undoes-a-large-revert-that-only-mirrors-had.md) | fixed |
+| [A rerun undoes a revert that a missed mirror returned](rerun-undoes-a-revert-that-a-missed-mirror-returned.md) | fixed |
+| [A rerun undoes the revert of a returned stage](rerun-undoes-the-revert-of-a-returned-stage.md) | fixed, for reverts in the week after the recovery |
 | [A rerun with one other file name undoes a revert](rerun-with-one-other-file-name-undoes-a-revert.md) | fixed |
 | [A rerun with other paths and bytes replaces a reverted file](rerun-with-other-paths-and-bytes-replaces-a-reverted-file.md) | fixed |
 | [Restaging with `--check` blames another publish](restaging-with-check-blames-another-publish.md) | fixed |
+| [A restart forgets a slow update behind a proxy](restart-forgets-a-slow-update-behind-a-proxy.md) | fixed |
 | [A restart forgets the stopped mirrors, and stops publishing](restart-forgets-stopped-mirrors-and-stops-publishing.md) | fixed |
 | [Restarted with the origin down, a redirector lost the deleted packages](restart-with-origin-down-loses-deleted-packages.md) | fixed |
+| [A restarted node is silent on a stalled disk](restarted-node-is-silent-on-a-stalled-disk.md) | partly fixed (a publish can still exit 8) |
 | [A restarted origin makes no xz patch](restarted-origin-makes-no-xz-patch.md) | fixed |
 | [A restarted redirector gave 503 for deleted packages, for minutes](restarted-redirector-refuses-deleted-packages.md) | fixed |
 | [A resting mirror serves a thief's version](resting-mirror-serves-a-thiefs-version.md) | fixed |
+| [A restored mirror takes a burst's stamp for news](restored-mirror-takes-a-bursts-stamp-for-news.md) | fixed |
+| [A restored mirror that skips ahead gives its backup's version](restored-mirror-that-skips-ahead-gives-its-backups-version.md) | fixed |
 | [A resume of a write-once file got 412 just after a cut](resume-of-a-write-once-file-is-refused.md) | fixed |
 | [A version's retention runs while `/latest` still names it](retention-runs-while-latest-names-the-version.md) | fixed |
 | [A retried job with its own key undoes a revert](retried-job-with-its-own-key-undoes-a-revert.md) | fixed |
@@ -1254,7 +1345,7 @@ Those that had no page above.
 | [revert, cp and mv are refused for a package that was taken down](revert-and-mv-are-refused-for-a-taken-down-package.md) | fixed |
 | [`revert --of-id` undoes others' changes after a recovery](revert-of-an-id-undoes-others-after-recover.md) | fixed |
 | [The revert recipe refuses a suite's symlink](revert-recipe-refuses-a-suite-symlink.md) | fixed |
-| [A revert that no server kept is undone by a recovered stage](revert-that-no-server-kept-is-undone-by-a-recovered-stage.md) | fixed, for reverts that 0.9.0 has made |
+| [A revert that no server kept is undone by a recovered stage](revert-that-no-server-kept-is-undone-by-a-recovered-stage.md) | fixed |
 | [`revoke` succeeds unmirrored when the public URL is down](revoke-succeeds-unmirrored-when-the-public-url-is-down.md) | fixed |
 | [A `revoke` that was run again stayed unconfirmed in the notes](revoke-that-is-run-again-stays-unconfirmed-in-the-notes.md) | fixed |
 | [A revoked key's revision came back from an old node, and landed](revoked-keys-revision-comes-back-from-an-old-node-and-lands.md) | fixed |
@@ -1267,26 +1358,41 @@ Those that had no page above.
 | [Rotations lock out a far, new machine](rotations-lock-out-a-far-new-machine.md) | fixed |
 | [A rotten audit log stops landings for good](rotten-audit-log-stops-landings-for-good.md) | fixed |
 | [An rpm index with whole URLs is refused](rpm-index-with-full-urls-is-refused.md) | fixed |
+| [Saving the catalog passed the origin's memory](saving-the-catalog-passes-the-origins-memory.md) | fixed |
+| [A script that checks each download stays stale](script-that-checks-each-download-stays-stale.md) | fixed |
 | [A second pattern spins the leader](second-immutable-pattern-spins-the-leader.md) | fixed |
+| [A second recovery lets a returned job's id land twice](second-recovery-lets-a-returned-jobs-id-land-twice.md) | fixed |
 | [A second recovery loses a returned stage](second-recovery-loses-a-returned-stage.md) | fixed |
 | [A second recovery never asks the first one's old nodes](second-recovery-never-asks-the-old-nodes.md) | fixed |
 | [The second returned stage conflicts with the first](second-returned-stage-conflicts-with-the-first.md) | fixed |
+| [A matrix's second wheel is refused after the first's revert](second-wheel-of-a-matrix-is-refused-after-the-firsts-revert.md) | open; no fix is possible without letting a rerun through |
+| [A second write-once download gets the old sums](second-write-once-download-gets-the-old-sums.md) | fixed |
 | [`setup` installs the key that was just replaced](setup-installs-the-key-that-was-just-replaced.md) | fixed |
 | [A signature is older than the file before it](signature-is-older-than-the-file-before-it.md) | fixed |
+| [Sites that name each other flood their source with watermarks](sites-that-name-each-other-flood-their-source-with-watermarks.md) | fixed |
 | [A skipped version stops a slow mirror from jumping](skipped-version-stops-a-slow-mirror-from-jumping.md) | fixed |
 | [.slipwaypartial misses a compressed name](slipwaypartial-misses-a-compressed-name.md) | fixed |
+| [A slow clock and a dead spare blank `/latest` behind an old source](slow-clock-and-a-dead-spare-blank-latest-behind-an-old-source.md) | fixed |
+| [A slow clock vouches for a restored disk](slow-clock-vouches-for-a-restored-disk.md) | fixed |
 | [A slow mirror passes its memory for xz indexes](slow-mirror-passes-its-memory-for-xz-indexes.md) | fixed |
 | [Small indexes run the origin out of memory](small-indexes-run-the-origin-out-of-memory.md) | fixed |
+| [Small files from zstd --long=31 took the publisher gigabytes](small-long-zstd-files-take-the-publisher-gigabytes.md) | fixed |
 | [`stage remove` cancels an earlier check](stage-remove-cancels-an-earlier-check.md) | fixed |
 | [`stage remove` of a folder reads the head](stage-remove-of-a-folder-reads-the-head.md) | fixed |
 | [`stage remove` of one file takes its neighbours out](stage-remove-of-one-file-takes-its-neighbours-out.md) | fixed |
 | [`stage remove` refuses a staged deletion](stage-remove-refuses-a-staged-deletion.md) | fixed |
+| [A stage that was spread after a restart was dated at the last version](stage-that-is-spread-after-a-restart-is-dated-at-the-last-version.md) | fixed |
+| [A stage with a lost object takes no additions once nodes have joined](stage-with-a-hole-takes-no-additions-once-nodes-join.md) | open |
+| [A staged job's rerun was called another change after a recovery](staged-jobs-rerun-is-called-another-change-after-a-recovery.md) | fixed |
 | [A staged working copy is sent in a circle after a reverted fix](staged-working-copy-is-sent-in-a-circle-after-a-reverted-fix.md) | fixed |
 | [Stages past the limit stop backups and spreading](stages-past-the-limit-stop-backups-and-spreading.md) | fixed |
+| [A stale mirror passes for fresh after a burst](stale-mirror-passes-for-fresh-after-a-burst.md) | fixed |
 | [A stale rpm database lands](stale-rpm-database-lands.md) | fixed |
+| [A stale source that heard the retraction ends a restored site's doubt](stale-source-that-heard-the-retraction-ends-a-restored-sites-doubt.md) | fixed |
 | [A stale list in xz with a filter lands](stale-xz-with-a-filter-lands-and-breaks-apt.md) | fixed |
 | [A leader that is starved of CPU keeps the lead](starved-leader-keeps-the-lead.md) | fixed |
 | [A suite that was deleted before the upgrade goes back](suite-deleted-before-the-upgrade-goes-back.md) | fixed |
+| [A summary vouches for a pack that never reached the disk](summary-vouches-for-an-unsynced-pack.md) | fixed |
 | [A suspended `get` blames the servers](suspended-get-blames-the-servers-and-fails.md) | fixed |
 | [A symlink ahead of its folder rewrites a write-once path](symlink-ahead-of-its-folder-rewrites-a-write-once-path.md) | fixed |
 | [A chain of symlinks stalls other keys' publishes](symlink-chain-stalls-other-keys-publishes.md) | fixed |
@@ -1296,27 +1402,43 @@ Those that had no page above.
 | [A tag makes a returned stage omit a deletion](tag-makes-a-returned-stage-omit-a-deletion.md) | fixed |
 | [A mirror waits long for a tagged version after a passing shortage](tag-waits-long-after-a-passing-shortage.md) | fixed |
 | [Tags are fetched past the monthly limit](tags-are-fetched-past-the-monthly-limit.md) | fixed |
-| [A take-out reads every revision](take-out-reads-every-revision.md) | open |
+| [A take-out reads every revision](take-out-reads-every-revision.md) | partly fixed (additions no longer wait for the take-out of a file) |
+| [A takedown from before the upgrade erases a mended file when it is run again](takedown-from-before-the-upgrade-erases-a-mended-file-when-run-again.md) | fixed |
 | [A takedown's rerun fails once its version has expired](takedown-rerun-fails-once-its-version-expires.md) | fixed (never released) |
+| [A takedown that is run again after a recovery erases a mended file](takedown-run-again-after-a-recovery-erases-a-mended-file.md) | fixed |
 | [A takedown that is run again erases a mended file that was staged anew](takedown-run-again-erases-a-restaged-mended-file.md) | fixed |
 | [`takedown` succeeds while a redirector gives the file](takedown-succeeds-while-a-redirector-gives-the-file.md) | fixed |
 | [A takedown that came back has no warrant](takedown-that-came-back-has-no-warrant.md) | fixed |
 | [A takedown waits for a monthly limit](takedown-waits-for-a-monthly-limit.md) | fixed |
 | [A takedown waits two days after a first copy](takedown-waits-two-days-after-a-first-copy.md) | fixed |
 | [A takedown with a key from a variable is lost](takedown-with-a-key-from-a-variable-is-lost.md) | fixed |
+| [A thawed relay stays demoted](thawed-relay-stays-demoted.md) | fixed |
 | [A tree with many suites can't be imported](tree-with-many-suites-cant-be-imported.md) | fixed |
+| [apt without the key keeps a lost index of a suite that was signed again](trusting-apt-keeps-a-lost-index-of-a-suite-signed-again.md) | fixed, and in no release |
 | [After a recovery, apt without the archive's key keeps a lost index, and exits 0](trusting-apt-keeps-a-lost-index.md) | fixed for a suite that has `Release.gpg`; open for one with `InRelease` alone |
+| [Two `.db` downloads after another file disagree with their sums](two-db-downloads-after-another-disagree-with-their-sums.md) | fixed |
+| [Two `.db` downloads disagree with their sums](two-db-downloads-disagree-with-their-sums.md) | fixed |
 | [Two refreshes at pacman's service mix](two-refreshes-at-the-pacman-service-mix.md) | fixed |
 | [Two returned stages bring back a deleted file](two-returned-stages-bring-back-a-deleted-file.md) | fixed |
 | [An unchanged file in a later revision lands a withdrawn copy](unchanged-file-in-a-later-revision-lands-a-withdrawn-copy.md) | fixed |
-| [A former witness that is never reached again vouches for a restored disk](unreached-former-witness-vouches-for-a-restored-disk.md) | open |
+| [A former witness that is never reached again vouches for a restored disk](unreached-former-witness-vouches-for-a-restored-disk.md) | partly fixed (it now takes an origin that can't be asked, too; no rule ends that and keeps the other promises) |
+| [Sums that were never read are old after a restart, or 17 downloads](unread-sums-are-old-after-a-restart-or-17-downloads.md) | open; 0.8.0 passes |
 | [A version that nobody had taken stayed on offer after its only holder died](untaken-version-whose-packages-died-with-the-origin-stays-on-offer.md) | fixed |
 | [Following the advice of `recover` lost a missed mirror's versions](up-to-advice-loses-a-missed-mirrors-versions.md) | fixed |
 | [The upgrade guide's step erases a mended file](upgrade-step-erases-a-mended-file.md) | fixed |
 | [uv gets 412 for a wheel](uv-gets-412-for-a-wheel.md) | fixed |
+| [uv stays stale at the redirector](uv-stays-stale-at-the-redirector.md) | open |
+| [A thawed origin node gives 410 soon after its `/latest` named the version](version-expires-early-at-a-thawed-node.md) | no promise is broken; it was the node's lag |
 | [A version that a poll brings comes without its patch](version-from-a-poll-comes-without-its-patch.md) | fixed |
 | [The `watch` recipe can't go on after an expiry](watch-recipe-cant-go-on-after-an-expiry.md) | fixed |
+| [Behind Varnish, wget saves gzip in place of a text file](wget-behind-varnish-saves-gzip-in-place-of-a-text-file.md) | fixed, and in no release |
+| [A second `wget -r` of an rpm repository gets the old `repomd.xml`](wget-copy-of-an-rpm-repository-gets-an-old-repomd.md) | open |
+| [wget is spliced behind an nginx that says keep-alive](wget-is-spliced-behind-an-nginx-that-says-keep-alive.md) | fixed, and in no release |
+| [`wget -m` gets new sums and an old listing](wget-mirror-gets-new-sums-and-an-old-listing.md) | fixed |
+| [A wget script that lists a folder twice is mixed](wget-script-that-lists-twice-is-mixed.md) | fixed |
+| [Behind a proxy, a recursive Wget2 gets no download](wget2-mirrors-no-download-behind-a-proxy.md) | fixed, and in no release |
 | [Whoever answers at a peer's URL is a peer](whoever-answers-at-a-peers-url-is-a-peer.md) | fixed |
-| [A witness behind a balancer vouches for a restored disk](witness-behind-a-balancer-vouches-for-a-restored-disk.md) | open |
+| [A witness behind a balancer vouches for a restored disk](witness-behind-a-balancer-vouches-for-a-restored-disk.md) | fixed while the origin can be asked; [what remains](unreached-former-witness-vouches-for-a-restored-disk.md) is shared with a former witness |
+| [A write-once download, or a `.db`, disagrees with its sums](write-once-or-db-download-disagrees-with-its-sums.md) | fixed |
 | [An xz patch passes a mirror's memory](xz-patch-passes-a-mirrors-memory.md) | fixed |
 | [xz patches pass the origin's memory](xz-patches-pass-the-origins-memory.md) | fixed |
