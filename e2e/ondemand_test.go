@@ -54,13 +54,13 @@ func TestACacheServesTheClientTagsAndTakedowns(t *testing.T) {
 	s.sh("slipway tag first")
 	s.awaitOutput("same", "curl -fs http://%s/v/first/pool/bad | cmp - tree/pool/bad && echo same", cache)
 	s.sh("grep -rq telltale cache; slipway takedown pool/bad --reason test")
-	s.eventually("the cache refused the file", func() bool {
+	s.eventually("the cache refused the file, or cut off its download", func() bool {
 		status, err := s.try("curl -s -o /dev/null -w '%%{http_code}' http://%s/v/1/pool/bad", cache)
-		if err != nil && strings.TrimSpace(status) != "200" { // the order cuts off a download that is under way
-			t.Fatalf("curl printed %q: %v", status, err)
-		}
-		return status == "451"
+		return err != nil || status == "451"
 	})
+	if status := s.statusOf("http://" + cache + "/v/1/pool/bad"); status != "451" {
+		t.Errorf("the next request gets %s", status)
+	}
 	if out := s.sh("slipway cat --state new --mirror http://%s pool/bad >/dev/null 2>&1 || echo $?", cache); out != "9" {
 		t.Errorf("cat exited with %q", out)
 	}

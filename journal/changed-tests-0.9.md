@@ -95,4 +95,4 @@ A further model read these, and found each as strict.
 | The tests of a paused leader | The same limits, counted once an earlier call's probes have been answered. |
 | The simulator's `owedProof` | It exempts only the new state, which another test covers. It and the new check of what readers are shown rely on the product's own `marked` and `mayAnswer`. |
 
-`TestACacheServesTheClientTagsAndTakedowns` failed once: the takedown cut off the download with which it was polling for 451, as it should. It now polls again after a 200 that is cut, and fails on any other error as before.
+`TestACacheServesTheClientTagsAndTakedowns` failed once: the takedown cut off the download with which it was polling for 451, as it should. The first mending forgave any number of cuts, as a second model pointed out. It now allows one failed request, and the next must get 451.
