@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"regexp"
 
 	"github.com/harborline/slipway/internal/base/fail"
-	"github.com/harborline/slipway/internal/format/filename"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
@@ -120,8 +118,7 @@ func (p *publication) awaitJobsRevert(ctx context.Context, before, after object.
 	return nil
 }
 
-// changedAgain returns one of a version's paths that a step adds, replaces or deletes, or "".
-// Beside a package, which a rerun would bring too, a package manager's index is a by-product. Any other counts at least if it becomes what it was there.
+// changedAgain returns one of a version's paths that a step adds, replaces or deletes, or "". It passes over what jobs share.
 func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, before, after object.ID) (string, error) {
 	defer p.activity.begin()()
 	made, err := p.findRecorded(ctx, undone.Version)
@@ -129,52 +126,30 @@ func (p *publication) changedAgain(ctx context.Context, undone state.Reverted, b
 		return "", err
 	}
 	reverted, _ := p.acquire(ctx, undone.Version) // or it has expired
-	then := manifest.Tree{Nodes: commit.Retained(p.replica.store.Nodes()), Root: reverted.Tree}
-	hadPackage, hadArchive := false, false // which may be a package, or the run's own artifact
+	nodes := commit.Retained(p.replica.store.Nodes())
+	shared := byProducts{reverted: manifest.Tree{Nodes: nodes, Root: reverted.Tree}, after: manifest.Tree{Nodes: nodes, Root: after}}
 	for path, err := range made.AllPaths {
 		if err != nil {
 			return "", err
 		}
-		isArchive := filename.KindOf(string(path)) == filename.Package && (filename.IsBuilt(string(path)) || !aLog.MatchString(string(path)))
-		if hadPackage, hadArchive = isArchive && filename.IsBuilt(string(path)), hadArchive || isArchive; hadPackage {
-			break
-		}
+		shared.note(string(path))
 	}
 	next, stop := iter.Pull2(made.AllPaths)
 	defer stop()
 	path, pathErr, more := next()
-	for c, err := range manifest.Diff(ctx, then.Nodes, before, after) {
+	for c, err := range manifest.Diff(ctx, nodes, before, after) {
 		for more && pathErr == nil && manifest.ComparePaths(string(path), c.Path) < 0 {
 			path, pathErr, more = next()
 		}
 		if err := cmp.Or(err, pathErr); err != nil {
 			return "", err
 		}
-		if string(path) != c.Path || c.New.Kind == manifest.Dir || filename.KindOf(c.Path) == filename.HashedIndex { // which any job may make or prune
+		if string(path) != c.Path || c.New.Kind == manifest.Dir || (len(undone.Folders) == 0 && !p.wasUndone(ctx, undone, c)) {
 			continue
 		}
-		if len(undone.Folders) == 0 && !p.wasUndone(ctx, undone, c) {
-			continue
-		}
-		isShared := isSharedByJobs(c.Path) || (hadArchive && anyIndex.MatchString(c.Path) && !filename.IsVersioned(c.Path))
-		if hadPackage && filename.IsRewritten(c.Path) {
-			continue
-		}
-		was, err := then.Find(ctx, c.Path)
-		if err != nil || !isShared || was.Same(c.New) || (c.Old.Kind == manifest.Absent && !hadArchive) {
+		if isShared, err := shared.include(ctx, c); err != nil || !isShared {
 			return c.Path, err
 		}
 	}
 	return "", nil
-}
-
-var (
-	listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)[^/]*$`)
-	aLog         = regexp.MustCompile(`(?i)(^|[^a-z])logs?[^a-z0-9]`)
-	anyIndex     = regexp.MustCompile(`(?i)(^|/)(packages|sources|contents-|repodata|index)[^/]*$`)
-)
-
-// isSharedByJobs takes an index, a list of hashes, or the signature of either.
-func isSharedByJobs(path string) bool {
-	return filename.IsRewritten(path) || (!filename.IsVersioned(path) && listOfHashes.MatchString(path))
 }

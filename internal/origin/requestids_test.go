@@ -7,7 +7,6 @@ package origin_test
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -155,6 +153,21 @@ func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
 		"or a package": func(run string) (_, last change) {
 			return change{}, change{Files: files{"site/index.html": "bad", run + "_1.deb": run}}
 		},
+		"another page beside an artifact": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/index.html": run, run + "-1.zip": "results"}}
+		},
+		"or beside a package": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/index.html": run, "site/" + run + "-1-py3-none-any.whl": run}}
+		},
+		"a list of sources": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/sources.list": run, run + "_1.deb": run}}
+		},
+		"a database": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/geoip.db": run, run + "_1.deb": run}}
+		},
+		"a script": func(run string) (_, last change) {
+			return change{}, change{Files: files{"site/checksum.sh": run, run + "-1.zip": run}}
+		},
 		"a keyring": func(run string) (_, last change) { return change{}, change{Files: files{"site/keyring.gpg": run}} },
 		"by a stage of its own": func(run string) (staged, last change) {
 			return change{Request: request{Stage: run}, Files: files{"site/new": run}}, change{Request: request{FromStage: control.StageRevision{Name: run}}, Files: files{}}
@@ -183,49 +196,44 @@ func TestARerunUndoesNoRevertHoweverItChangesTheFile(t *testing.T) {
 	}
 }
 
-func TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage(t *testing.T) {
-	t.Run("pacman", func(t *testing.T) {
-		rewriteIndexesBeside(t, "log-1-any.pkg.tar.zst", "other-1-any.pkg.tar.zst", files{"core.db.tar.gz.old": "the last"})
-	})
-	t.Run("Helm", func(t *testing.T) { rewriteIndexesBeside(t, "index-1.0.tgz", "other-1.0.tgz", nil) })
-}
-
-func rewriteIndexesBeside(t *testing.T, first, sibling string, also files) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		c.Publish(files{"index.html": "first"})
-		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
-		defer maker.Close()
-		run := func(job, built string) (control.Outcome, error) {
-			key := t.TempDir() + "/key"
-			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
-			content := files{built: job, job + ".log": "log", "index.html": job, "index.yaml": job, "sha256sums.txt": job}
-			maps.Copy(content, also)
-			return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
-		}
-		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", first)).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		_, err := run("again", first)
-		wantRefusal(t, err, "which was reverted")
-		testrepo.Must(run("sibling", sibling))
-	})
-}
-
-func TestKnownARerunBesideANumberedArchiveReplacesNoRevertedIndex(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		c.Publish(files{"index.html": "good"})
-		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
-		defer maker.Close()
-		run := func(job string) (control.Outcome, error) {
-			key := t.TempDir() + "/key"
-			check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
-			return change{Request: request{Name: "site-7", Overwrite: true}, Files: files{"index.html": job, job + ".zip": "results"}}.Send(t.Context(), c.Client(key))
-		}
-		testrepo.Must(change{Request: request{Revert: testrepo.Must(run("run-1")).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		var fault error
-		if again, err := run("run-2"); err == nil {
-			fault = fmt.Errorf("it lands as version %d", again.Version)
-		}
-		testbug.Known(t, "jobs-rerun-with-a-zipped-log-undoes-the-revert-of-an-index", fault)
-	})
+func TestASiblingOfARevertedJobRewritesItsPackageManagersIndexes(t *testing.T) {
+	for name, repository := range map[string]struct {
+		first, sibling string
+		// Each job gives the first indexes its own bytes, and the second the same.
+		differing, same []string
+	}{
+		"pacman": {"log-1-any.pkg.tar.zst", "other-1-any.pkg.tar.zst", nil, []string{"core.db.tar.gz.old"}},
+		"Helm":   {"index-1.0.tgz", "other-1.0.tgz", []string{"index.yaml"}, nil},
+		"opkg":   {"a_1_all.ipk", "b_1_all.ipk", []string{"Packages.manifest", "Contents-all.gz"}, nil},
+		"conda":  {"noarch/a-1-0.conda", "noarch/b-1-0.conda", []string{"index.html", "noarch/index.html"}, nil},
+		"sdists": {"packages/a-1.0.tar.gz", "packages/b-1.0.tar.gz", []string{"simple/index.html"}, nil},
+		"wheels": {"simple/a/a-1-py3-none-win32.whl", "simple/a/a-1-py3-none-linux_x86_64.whl", []string{"simple/a/index.html"}, []string{"simple/index.html"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, c *cluster) {
+				c.Publish(files{"index.html": "first", "noarch/repodata.json": "{}"})
+				maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+				defer maker.Close()
+				run := func(job, built string) (control.Outcome, error) {
+					key := t.TempDir() + "/key"
+					check(t, maker.Grant(t.Context(), credential.Publisher, job, admin.Limits{TTL: new(time.Hour)}, key))
+					content := files{built: job, job + ".log": "log", "sha256sums.txt": job}
+					for _, index := range repository.differing {
+						content[index] = job
+					}
+					for _, index := range repository.same {
+						content[index] = "the same"
+					}
+					return change{Request: request{Name: "build-7", Overwrite: true}, Files: content}.Send(t.Context(), c.Client(key))
+				}
+				testrepo.Must(change{Request: request{Revert: testrepo.Must(run("first", repository.first)).Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+				_, err := run("again", repository.first)
+				wantRefusal(t, err, "which was reverted")
+				_, err = run("sibling", repository.sibling)
+				check(t, err)
+			})
+		})
+	}
 }
 
 func TestARerunThatRacesItsRevertDoesNotUndoIt(t *testing.T) {

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A package manager's own kind of file is never one, and no digit may follow the word.
 
-**Test.** `TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage`.
+**Test.** `TestASiblingOfARevertedJobRewritesItsPackageManagersIndexes`.

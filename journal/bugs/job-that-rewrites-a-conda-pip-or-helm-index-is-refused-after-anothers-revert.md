@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The reverted version tells which. If it brought a package, whatever may be an index doesn't count, since its rerun would bring that package too.
 
-**Test.** `TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage`.
+**Test.** `TestASiblingOfARevertedJobRewritesItsPackageManagersIndexes`.
 
-**Cost.** A rerun whose package has another name each time is a sibling, and may replace those files.
+**Cost.** A rerun whose package has another name each time could replace those files, until [the list was narrowed](jobs-rerun-with-a-zipped-log-undoes-the-revert-of-an-index.md).

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** [It doesn't if that version brought a package](job-that-rewrites-a-conda-pip-or-helm-index-is-refused-after-anothers-revert.md).
 
-**Test.** `TestASiblingOfARevertedJobRewritesAnyIndexBesideItsOwnPackage`.
+**Test.** `TestASiblingOfARevertedJobRewritesItsPackageManagersIndexes`.
