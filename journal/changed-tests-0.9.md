@@ -96,3 +96,48 @@ A further model read these, and found each as strict.
 | The simulator's `owedProof` | It exempts only the new state, which another test covers. It and the new check of what readers are shown rely on the product's own `marked` and `mayAnswer`. |
 
 `TestACacheServesTheClientTagsAndTakedowns` failed once: the takedown cut off the download with which it was polling for 451, as it should. The first mending forgave any number of cuts, as a second model pointed out. It now allows one failed request, and the next must get 451.
+
+## Before the release
+
+Another model read what was still unchecked, and each test that changed afterwards.
+
+The case `kept-snapshots-make-each-fix-read-indexes` is as strict with its `.slipwaypartial`. The check of a kept list doesn't look at that file before it reads the list. The ported case still shows the fault on 0.8.0, with 4,040 ms of CPU for a fix, and takes under 10 ms now.
+
+### The four that asked for less
+
+| The first demand | Now |
+|---|---|
+| A bare apt list doesn't land ahead of its pool | `TestKnownNoDoubtfulListLands` already makes it again, for a flat list. |
+| Small requests queue for the CPU, each on a new connection | **Restored,** as `TestKnownARunOfSmallRequestsOnNewConnectionsQueuesForTheCPU`. Its page had said "fixed". |
+| Sockets fit their memory | The old sum gave each socket 64 KiB, which is no longer true. **Restored** with the product's ration, as `TestKnownACrowdsSocketsFitTheirMemoryWhenAllAreFull`: 56 MiB against 40. |
+| Wget behind a CDN is never spliced | `TestKnownWgetBehindACDNIsSafeWithNoSuchMirror` makes it for the tries that the other test passes over. A mirror that takes over a second to answer its trial counts as none. |
+
+### Fixes that nobody had seen fail
+
+Each part was taken out by itself.
+
+| Taken out | Fails |
+|---|---|
+| The mirror's refusal of a resume of `/v/N~whole/`; its `no-store`; the trial of each mirror | `TestAProxiedDownloadGoesOnlyToAMirrorThatRefusesItsResume` |
+| The mark in the redirector's link | That, and `TestACDNThatHidesARangeFromTheRedirectorSplicesNothing` |
+| Each of three follow-ups: a proxy's `keep-alive`, Wget2 behind a proxy, and a recursive Wget2 | `TestWhichWgetIsRedirected` |
+| Packed and split files, such as `.img.7z`, count as downloads | `TestTheUsualNamesOfChecksMayDescribeAnotherFile` |
+
+### Are the new limits limits?
+
+A limit that has a fix is a bug. Each that 0.9.0 adds or rewords was compared with its page. None of the fixes below was built for this reading.
+
+These have a fix, or their page shows only a cost:
+
+| Limit | The fix |
+|---|---|
+| [A rerun undoes a revert that only mirrors knew of](bugs/recovery-forgets-which-jobs-were-reverted.md) | The rule that refuses the reverted bytes can refuse the reverted deletion too. With the version gone, any change of those paths could be refused. |
+| [apt with no key keeps a lost index](bugs/trusting-apt-keeps-a-lost-index.md) | `InRelease` splits into a `Release` and a `Release.gpg`. A server would then give two files that the version lacks. |
+| [A restored mirror goes back, once the origin has forgotten it](bugs/unreached-former-witness-vouches-for-a-restored-disk.md) | Nodes keep retractions on disk. The page's proof is for an origin that can't be asked, and holds there. |
+| [A list with no `Release`, ahead of its pool](bugs/list-lands-ahead-of-its-whole-pool.md), and [a first `Release` that lacks architectures](resulting-tree.md#an-index-that-comes-before-its-whole-pool) | Demand a `.slipwaypartial`, as of other lists. Sound pipelines would have to add one. |
+| [A key far into a package](bugs/key-in-a-larger-archive-is-published.md) | Search every package, for 15 times the CPU. |
+| [A path that changes twice a second dates files ahead](bugs/runaway-stamps-have-no-way-back.md) | Make its publishers wait for the next second. |
+| [One key's index holds another's file](bugs/one-keys-index-holds-anothers-file.md) | A grant says which keys form one archive. |
+
+For these the page shows two histories that no rule can tell apart: a stage that lands before an unreachable node is heard; a forgotten embargo; the names of versions that can't be found; names that a retired key uses up;
+keyless servers in a takedown's report; a source that is closed throughout; a shared visit; the wait beside a silent node; the 503 after a boot in an outage; rclone's ranges; clocks that are all ahead; and a sibling's identical page.

@@ -1,6 +1,6 @@
 # A flood of small requests starves a crowd's downloads
 
-State: fixed
+State: partly fixed (not for a flood that connects anew for each request)
 
 **Found by** a model, on the real programs.
 
@@ -30,4 +30,4 @@ The tests are `TestDownloadsEarnTurnsWhileOtherWorkHasTheCPU` and `TestAWaitAtTh
 | One at a time: before | 350 | 8,800 | 0.04 to 0.10 |
 | After | 517 | 5,000 | 0.02 |
 
-The test is `TestOnlyARunOfSmallRequestsQueuesForTheCPU`. A proxy's connections are runs, so behind one every eighth small request waits while the CPU is full. A flood that connects anew for each request doesn't queue.
+The test is `TestOnlyARunOfSmallRequestsQueuesForTheCPU`. A proxy's connections are runs, so behind one every eighth small request waits while the CPU is full. A flood that connects anew for each request doesn't queue, as `TestKnownARunOfSmallRequestsOnNewConnectionsQueuesForTheCPU` shows. What that costs the downloads wasn't measured.

@@ -1,6 +1,6 @@
 # Sockets take a small mirror past 200 MiB
 
-State: fixed for a crowd of downloads; bytes in flight still come on top
+State: partly fixed (a crowd fits on average, but not if all of its sockets are full; bytes in flight still come on top)
 
 **Found by** a model's [measurements](../send-cost.md).
 
@@ -27,3 +27,4 @@ A socket is on average under two thirds full, so the larger ration keeps to the 
 **What remains.** The first few hundred of a sudden crowd fill their sockets before it is one: 77 MiB for some seconds, while the process was still small. Bytes in flight, the link's rate times the round trip, can't be limited without limiting the rate. No memory cgroup was tried.
 
 **Test.** `TestACrowdsSocketsFitTheirMemory` in `internal/serve/uplink` reads what a real socket holds. Without the fix that makes 124 MiB for 2,000.
+With it a full socket holds 29 kB, which makes 56 MiB if all are full at once. `TestKnownACrowdsSocketsFitTheirMemoryWhenAllAreFull` shows that.

@@ -23,4 +23,5 @@ refused before any upload. `--allow-private PATH` is the way on. A source in whi
 
 **Cost** A tar with a closed folder and an open member is read once more. A tar with no members for its folders doesn't say their modes, and passes.
 
-**What remains** For 0.7.0 a model weighed asking for `--allow-private` for a closed file or source, and built neither. The first would stop every job whose index comes from `mkstemp`, and the second every job under umask 077. Both would learn to pass `--allow-private .`, and lose the guard on folders too. `TestKnownAFileThatIsClosedToOthersIsRefused` shows it.
+**What remains** For 0.7.0 a model weighed asking for `--allow-private` for a closed file or source, and built neither. The first would stop every job whose index comes from `mkstemp`, and the second every job under umask 077. Both would learn to pass `--allow-private .`, and lose the guard on folders too.
+A closed file [is refused since 0.9.0](file-closed-to-others-is-published.md). A closed source has the same modes as one that was made under umask 077, so any rule refuses both or neither.

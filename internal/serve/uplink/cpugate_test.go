@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testnet"
 )
 
@@ -141,4 +143,21 @@ func TestOnlyARunOfSmallRequestsQueuesForTheCPU(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestKnownARunOfSmallRequestsOnNewConnectionsQueuesForTheCPU(t *testing.T) {
+	const requests = gateBatch / 2
+	near, _ := net.Pipe()
+	l := inCrowd(t, bottomless{near}, Reading).link
+	for range requests {
+		f := l.Open(bottomless{near})
+		f.Begin(hostNumber(1), Reading, false)
+		must(f.Write(make([]byte, shortResponse)))
+		f.End()
+	}
+	var fault error
+	if len(l.cpu) == gateBatch {
+		fault = fmt.Errorf("one host's %d small responses took no turn", requests)
+	}
+	testbug.Known(t, "small-requests-starve-downloads", fault)
 }

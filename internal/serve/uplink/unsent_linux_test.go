@@ -3,15 +3,31 @@ package uplink
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
 	"io"
 	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
+// A mirror with the default memory promises so many downloads, and gives their sockets so much.
+const fullCrowd, fullCrowdsUnsent = 2000, 40 << 20
+
+func inFullCrowd(t *testing.T) (f *Flow, client net.Conn) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	client = must(net.Dial("tcp", listener.Addr().String()))
+	socket := must(listener.Accept())
+	t.Cleanup(func() { _, _, _ = listener.Close(), client.Close(), socket.Close() })
+	f = inCrowd(t, socket, Reading)
+	f.link.Unsent = fullCrowdsUnsent
+	f.link.flows.busy[Reading].Store(fullCrowd)
+	return f, client
+}
+
 func TestACrowdsSocketsFitTheirMemory(t *testing.T) {
-	const readers, unsent = 2000, 40 << 20
 	content := make([]byte, 8<<20)
 	must(rand.Read(content))
 	for name, write := range map[string]func(*Flow) error{
@@ -19,28 +35,31 @@ func TestACrowdsSocketsFitTheirMemory(t *testing.T) {
 		"WriteAll":  func(f *Flow) error { return f.WriteAll([][]byte{content}) },
 		"WriteFrom": func(f *Flow) error { _, err := f.WriteFrom(bytesSource(content), len(content)); return err },
 	} {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
-		client := must(net.Dial("tcp", listener.Addr().String()))
-		socket := must(listener.Accept())
-		t.Cleanup(func() { _, _, _ = listener.Close(), client.Close(), socket.Close() })
-		f := inCrowd(t, socket, Reading)
-		f.link.Unsent = unsent
-		f.link.flows.busy[Reading].Store(readers)
+		f, client := inFullCrowd(t)
 		written := make(chan error)
 		go func() { written <- write(f) }()
 		var got bytes.Buffer
 		most := 0
 		for got.Len() < len(content) {
 			must(io.CopyN(&got, client, 4<<10))
-			withSocket(socket, func(fd int) {
+			withSocket(f.Conn, func(fd int) {
 				most = max(most, int(must(unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)).Notsent_bytes))
 			})
 		}
 		if err := <-written; err != nil || !bytes.Equal(got.Bytes(), content) {
 			t.Errorf("%s: the bytes differ, or: %v", name, err)
 		}
-		if most*readers > unsent*3/2 {
-			t.Errorf("%s: a socket held %d bytes, which makes %d MiB for all", name, most, most*readers>>20)
+		if most*fullCrowd > fullCrowdsUnsent*3/2 {
+			t.Errorf("%s: a socket held %d bytes, which makes %d MiB for all", name, most, most*fullCrowd>>20)
 		}
 	}
+}
+
+func TestKnownACrowdsSocketsFitTheirMemoryWhenAllAreFull(t *testing.T) {
+	f, _ := inFullCrowd(t)
+	var fault error
+	if held := f.ration() * fullCrowd; held > fullCrowdsUnsent {
+		fault = fmt.Errorf("they may hold %d MiB, and are allowed %d", held>>20, fullCrowdsUnsent>>20)
+	}
+	testbug.Known(t, "sockets-pass-a-small-mirrors-memory", fault)
 }
