@@ -85,6 +85,7 @@ const (
 	Corrupt     Outcome = "corrupt"     // 7
 	Unknown     Outcome = "unknown"     // 8
 	TakenDown   Outcome = "taken down"  // 9, 451
+	Rebuilt     Outcome = "rebuilt"     // 10
 	Preempted   Outcome = "preempted"   // 3 or 4, for a landing
 	Refused     Outcome = "refused"     // for a job's key: 1, 2, or 3 from the index check
 	Killed      Outcome = "killed"      // by the workload, before it answered

@@ -48,6 +48,10 @@ func (t *trial) checkPublishes() {
 			if !slices.ContainsFunc(t.versions.list, func(v *version) bool { return t.idleAt(p, v) }) || t.versions.beyond(p.Version) {
 				t.fail(p.End, Saved, "%s was acknowledged as version %d, which doesn't hold its change", p.Tag, p.Version)
 			}
+		case history.Rebuilt:
+			if !t.stageGrewSince(p, landed[p.Change]) {
+				t.fail(p.End, ClearErrors, "%s was told that its id had landed with less, as version %d: %s", p.Tag, p.Version, p.Error)
+			}
 		case history.Other, history.NotFound, history.Corrupt:
 			if !t.diskTrouble(p.Span) && !t.repeatsReverted(p, landed[p.Change]) {
 				t.fail(p.End, ClearErrors, "%s failed with %s: %s", p.Tag, p.Outcome, p.Error)

@@ -1,6 +1,7 @@
 package judge_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -62,6 +63,33 @@ func staged() *story {
 	s.stage(3.2, history.Add, 3, files{"z": "z1"})
 	s.landStage(4, "lab/4.1", 2, 4)
 	return s
+}
+
+// repeatLanding lands the rest of the stage as version 5 in a run that is killed. The next run exits 10, and is returned.
+// The last allows that.
+func repeatLanding(s *story) *history.Publish {
+	for i, outcome := range []history.Outcome{history.Killed, history.Rebuilt, history.OK} {
+		p := s.publish(at(5+float64(i), 5.1+float64(i)), fmt.Sprint("lab/5.", i+1), outcome, 5, nil, files{"index": "i"})
+		p.Stage, p.Revision, p.WholeStage = "s", 3, true
+	}
+	s.land("lab/5.1")
+	return &s.Publishes[len(s.Publishes)-2]
+}
+
+func TestRepeatedLanding(t *testing.T) {
+	grow := func(s *story, when float64) { s.stage(when, history.Add, 4, files{"w": "w1"}) }
+	judgeEach(t, staged, []forgery{
+		{"the stage has grown", "", func(s *story) { repeatLanding(s); grow(s, 5.5) }},
+		{"it hasn't", judge.ClearErrors, func(s *story) { repeatLanding(s) }},
+		{"it grows afterwards", judge.ClearErrors, func(s *story) { repeatLanding(s); grow(s, 6.5) }},
+		{"what it gained has landed", judge.ClearErrors, func(s *story) { repeatLanding(s); grow(s, 5.5); s.landStage(5.7, "lab/6.1", 4, 6) }},
+		{"a revision was named", judge.ClearErrors, func(s *story) { repeatLanding(s).WholeStage = false; grow(s, 5.5) }},
+		{"another version is printed", judge.ClearErrors, func(s *story) { repeatLanding(s).Version = 4; grow(s, 5.5) }},
+		{"it never landed", judge.ClearErrors, func(s *story) {
+			p := s.publish(at(5, 5.1), "lab/5.1", history.Rebuilt, 4, nil, files{"index": "i"})
+			p.Stage, p.WholeStage = "s", true
+		}},
+	})
 }
 
 func TestStages(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 
 var exitCodes = map[int]history.Outcome{
 	3: history.Conflict, 4: history.NotFound, 5: history.Expired, 6: history.Unavailable, 7: history.Corrupt, 8: history.Unknown,
-	9: history.TakenDown,
+	9: history.TakenDown, 10: history.Rebuilt,
 }
 
 func commandOutcome(ctx context.Context, err error) (history.Outcome, string) {

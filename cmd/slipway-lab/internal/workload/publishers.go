@@ -123,6 +123,9 @@ func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, arg
 		if tried.TakenForRerun() { // changes recur, and this one is meant; the judge checks the refusal
 			args = slices.Concat(args, []string{"--allow-undo"})
 		}
+		if tried.Outcome == history.Rebuilt { // it is the same job; the judge checks this answer too
+			args = slices.Concat(args, []string{"--allow-rebuilt"})
+		}
 	}
 }
 
