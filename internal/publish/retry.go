@@ -112,7 +112,12 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 			err = nil
 		}
 	}()
-	reverted, err := p.Reader.At(ctx, earlier.Version)
+	version := earlier.Version
+	idle := !earlier.Made && !p.reversal.Since
+	if idle { // it made no version, so only the one that it named shows which paths matter
+		version = p.reversal.Version
+	}
+	reverted, err := p.Reader.At(ctx, version)
 	if err != nil {
 		return false, err
 	}
@@ -127,7 +132,7 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 	if tree.Root, err = head.Tree().Folder(ctx, scope); err != nil {
 		return false, err
 	}
-	if p.reversal.Since || !earlier.Made {
+	if p.reversal.Since {
 		folder, err := reverted.Tree().Folder(ctx, scope)
 		return folder == tree.Root, err
 	}
@@ -137,7 +142,11 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 	}
 	restored := workcopy.NewEdits(p.StateDir)
 	defer restored.Close()
-	if err := p.diff(ctx, reverted, before.Tree, reverted.Root().Tree, restored); err != nil {
+	from, to := before.Tree, reverted.Root().Tree
+	if idle {
+		from, to = to, from
+	}
+	if err := p.diff(ctx, reverted, from, to, restored); err != nil {
 		return false, err
 	}
 	var anyChanged, fileIsBack bool

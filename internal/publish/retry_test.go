@@ -299,6 +299,23 @@ func TestARevertIsNotTakenForARetryOnceItsFileIsBack(t *testing.T) {
 	}
 }
 
+func TestARevertThatChangedNothingIsRetriedLikeAnyOther(t *testing.T) {
+	t.Parallel()
+	for later, stands := range map[string]bool{"unrelated=": true, "index=3": true, "index=2": false} {
+		r := newRig(t)
+		u, other := r.user(t), r.user(t)
+		other.mustTar("index=1")
+		bad := other.mustTar("index=2")
+		other.mustTar("index=1")
+		_, err := u.revert(bad, failing(loseReply))
+		wantUnknown(t, err)
+		head := other.mustTar(later)
+		if got, err := u.revert(bad); (err == nil) != stands || got.Version > head {
+			t.Errorf("after %s, got version %d, %v", later, got.Version, err)
+		}
+	}
+}
+
 func TestASyncThatExcludesLessIsNotTakenForARetry(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)

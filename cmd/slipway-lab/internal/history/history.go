@@ -121,11 +121,23 @@ type Publish struct {
 	Outcome Outcome `json:"outcome"`
 	Version uint64  `json:"version,omitempty"`
 	Error   string  `json:"error,omitempty"`
+	// KilledLate says that it was killed after it had printed its version.
+	KilledLate bool `json:"killed_late,omitempty"`
 }
 
 // Decided reports whether the attempt got a verdict, so that no retry follows.
 func (p Publish) Decided() bool {
-	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted || p.Outcome == Refused
+	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted || p.Outcome == Refused || p.Outlived()
+}
+
+// Outlived reports whether a revert was told that an interrupted run had made it, and that this no longer stands.
+func (p Publish) Outlived() bool {
+	return p.Revert != 0 && p.Outcome == Other && strings.Contains(p.Error, "an interrupted run had already published these changes")
+}
+
+// TakenForOwnRevert reports whether a revert was refused for naming the one that an interrupted run made.
+func (p Publish) TakenForOwnRevert() bool {
+	return p.Outcome == Other && strings.Contains(p.Error, "is itself the revert that an interrupted run made")
 }
 
 // TakenForRerun reports whether the attempt was refused for repeating a version that was reverted.

@@ -97,6 +97,22 @@ func TestJudge(t *testing.T) {
 	takeForRerun := func(s *story, when float64, tag, path string) {
 		s.publish(at(when, when+0.05), tag, history.Other, 0, nil, files{path: ""}).Error = "this key published these very changes"
 	}
+	refuseRevert := func(s *story, tag string, version uint64, why string) {
+		p := s.publish(at(3.5, 3.6), tag, history.Other, 0, nil, nil)
+		p.Revert, p.Error = version, why
+	}
+	outliveRevert := func(s *story, first history.Outcome, later files) {
+		revertDeletion(s)
+		s.Publishes[len(s.Publishes)-1].Outcome = first
+		s.publish(at(3.3, 3.4), "lab/5.1", ok, 5, nil, later).Base = 4
+		s.land("lab/5.1")
+		refuseRevert(s, "lab/4.2", 3, "an interrupted run had already published these changes")
+	}
+	nameOwnRevert := func(s *story) *history.Publish {
+		revertDeletion(s)
+		refuseRevert(s, "lab/5.1", 4, "is itself the revert that an interrupted run made")
+		return &s.Publishes[len(s.Publishes)-2]
+	}
 	tests := []forgery{
 		{"sound", "", func(*story) {}},
 		{"a reverted change is refused", "", func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/5.1", "b") }},
@@ -108,6 +124,13 @@ func TestJudge(t *testing.T) {
 			s.land("lab/5.1")
 			s.publish(at(3.5, 3.6), "lab/6.1", history.Other, 0, nil, nil).Error = "this key published these very changes"
 		}},
+		{"a retried revert's change is back", "", func(s *story) { outliveRevert(s, history.Killed, files{"b": ""}) }},
+		{"something else has changed", judge.ClearErrors, func(s *story) { outliveRevert(s, history.Killed, files{"c": "c5"}) }},
+		{"its path has other content", judge.ClearErrors, func(s *story) { outliveRevert(s, history.Killed, files{"b": "b5"}) }},
+		{"it wasn't interrupted", judge.ClearErrors, func(s *story) { outliveRevert(s, ok, files{"b": ""}) }},
+		{"an interrupted revert is named", "", func(s *story) { nameOwnRevert(s).KilledLate = true }},
+		{"a finished one is", judge.ClearErrors, func(s *story) { nameOwnRevert(s) }},
+		{"another client's is", judge.ClearErrors, func(s *story) { p := nameOwnRevert(s); p.KilledLate, p.Client = true, "other" }},
 		{"its own retry is refused", judge.ClearErrors, func(s *story) { revertDeletion(s); takeForRerun(s, 3.3, "lab/3.3", "b") }},
 		{"someone else's version", "", func(s *story) { s.land("other"); s.read(3, "c", newest, 4, ok, files{"a": "a2"}) }},
 		{"acknowledged and lost", judge.Saved, func(s *story) { s.publish(at(3, 3.1), "lab/4.1", ok, 4, nil, files{"c": "c4"}) }},

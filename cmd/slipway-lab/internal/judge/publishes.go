@@ -2,7 +2,6 @@ package judge
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -53,7 +52,7 @@ func (t *trial) checkPublishes() {
 				t.fail(p.End, ClearErrors, "%s was told that its id had landed with less, as version %d: %s", p.Tag, p.Version, p.Error)
 			}
 		case history.Other, history.NotFound, history.Corrupt:
-			if !t.diskTrouble(p.Span) && !t.repeatsReverted(p, landed[p.Change]) {
+			if !t.diskTrouble(p.Span) && !t.mayBeRerun(p, landed[p.Change]) {
 				t.fail(p.End, ClearErrors, "%s failed with %s: %s", p.Tag, p.Outcome, p.Error)
 			}
 		}
@@ -63,21 +62,6 @@ func (t *trial) checkPublishes() {
 			t.fail(r.End, Saved, "the head ended at %d, though %d was acknowledged", r.Version, acked)
 		}
 	}
-}
-
-// repeatsReverted reports whether an attempt was rightly taken for a rerun: another change had asked for just the same,
-// and was reverted. A retry of a change that has landed, as own, must be given that version.
-func (t *trial) repeatsReverted(p *history.Publish, own *version) bool {
-	if !p.TakenForRerun() || len(p.New) == 0 || own != nil && own.madeBy.Start < p.Start {
-		return false
-	}
-	return slices.ContainsFunc(t.versions.list, func(v *version) bool {
-		if v.madeBy == nil || v.madeBy.Start > p.End {
-			return false
-		}
-		undone := t.versions.get(v.madeBy.Revert)
-		return undone != nil && undone.madeBy != nil && maps.Equal(undone.madeBy.New, p.New)
-	})
 }
 
 // firstTry returns the earliest of an attempt and the undecided ones that it retries.

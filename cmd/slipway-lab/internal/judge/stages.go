@@ -152,16 +152,6 @@ func (t *trial) checkLanding(p history.Publish) {
 	}
 }
 
-// stageGrewSince reports whether an attempt repeats a landing of a whole stage, names the version own that this made,
-// and may have found later revisions in the stage. No other job of the workload asks for more the second time.
-func (t *trial) stageGrewSince(p *history.Publish, own *version) bool {
-	if !p.WholeStage || own == nil || own.madeBy.Start >= p.Start || own.Version != p.Version {
-		return false
-	}
-	gone := t.landedThrough(p.Stage, func(other history.Publish) bool { return other.Change == p.Change || other.End < p.Start })
-	return slices.ContainsFunc(t.additions(p.Stage, p.Start), func(a history.StageAct) bool { return a.Revision > gone && a.Start <= p.End })
-}
-
 // checkStageRead wants a stage to have what was acknowledged into it and has not landed, and nothing else.
 func (t *trial) checkStageRead(read history.StageAct) {
 	mayBeGone := t.mayHaveLanded(read.Stage, read.End)

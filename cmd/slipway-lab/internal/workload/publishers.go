@@ -82,6 +82,7 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 	if p.Version != 0 && p.Outcome == history.Killed {
 		p.Outcome = history.OK
 		p.Error = ""
+		p.KilledLate = true
 	}
 	a.Recorder.Publish(p)
 	a.recordAckedRoot(p, cli.State)
@@ -117,7 +118,7 @@ func (a *actor) insist(ctx context.Context, p history.Publish, stdin []byte, arg
 		if tried.Decided() || !a.rest(ctx, 100*time.Millisecond) {
 			return tried.Outcome
 		}
-		if a.needsID(ctx, tried.Error) {
+		if a.needsID(ctx, tried.Error) || tried.TakenForOwnRevert() {
 			args = slices.Concat(args, []string{"--id", p.Change})
 		}
 		if tried.TakenForRerun() { // changes recur, and this one is meant; the judge checks the refusal
