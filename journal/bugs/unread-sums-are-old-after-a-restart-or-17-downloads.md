@@ -1,6 +1,6 @@
 # Sums that were never read are old after a restart, or 17 downloads
 
-State: open; 0.8.0 passes
+State: fixed, but for a crash or downloads from over 16 folders, where stale is the safe answer
 
 **Found by** a model that read the fixes for [many downloads](five-downloads-then-their-sums-disagree.md) and [a power cut](power-cut-parts-a-download-from-its-signature.md).
 
@@ -8,8 +8,13 @@ State: open; 0.8.0 passes
 
 **Cause.** A visit that has lost count of its downloads, or may have, counts as having read a file that differs in every version.
 
-**Why those fixes stay.** Without them the image and its sums disagree, which is worse than both being old.
+**Fix.** By a model.
 
-**To try.** Leave write-once files out of the count, and mark a clean stop in the log of visits. Nothing has been built.
+- A visit that has no room for a download joins the two of one folder whose names begin most alike. `pkg-1.tar.gz` and `pkg-2.tar.gz` become "all that begin with `pkg-`", which has changed only if one such file has. Up to 1,000 are compared.
+- A stop syncs the log of visits, and leaves `visits.whole`, which the next start removes. It isn't left within 30 minutes of a start that lacked it, or of a write that failed.
 
-**Test.** `TestKnownARestoredVisitOfUnchangedFilesHoldsNothingBack` is expected to fail.
+**Test.** `TestManyDownloadsThatNeverChangeHoldNoSumsBack` and `TestAStopLeavesNoDoubtOfWhatWasDownloaded`, both seen to fail without the fix, and the case. A comparer of 2,130 scripts with a publish in their middle gave the same verdict for each, before and after.
+
+**Cost.** A stop and a start each wait for a sync.
+
+**What was weighed.** Leaving write-once files out of the count would give sums that lack a package which has since been deleted. The kernel's boot id would also cover SIGKILL, but not a disk that loses writes under a running machine, nor a reboot.

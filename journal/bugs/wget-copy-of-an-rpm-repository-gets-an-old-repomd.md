@@ -1,6 +1,6 @@
 # A second `wget -r` of an rpm repository gets the old `repomd.xml`
 
-State: open
+State: fixed
 
 **Found by** a model that read the day's fixes, before the release.
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** wget has two visits. The listing ends the one for downloads. In the other, the hash-named lists come first and count as a read of `repomd.xml`, which so hasn't rested.
 
-**Test.** `TestKnownASecondCopyOfAnRPMRepositoryHasTheNewIndex` is expected to fail.
+**Fix.** By a model. A recursive wget sends `Referer` with all but its first request. Those now have one visit, whatever they ask for, and [keep its version](tree-copy-is-mixed-by-a-publish-at-the-redirector.md).
 
-**What was weighed.** The listing could end both visits, or a list that only the newer version has could move the second. No fix has been tried, for lack of time.
+**Test.** `TestEachCopyOfARepositoryHasTheNewIndex`, seen to fail without the fix, and the case. It replaces a test whose wget sent no `Referer`.
+
+**Cost.** See that page.
+
+**What failed.** The first form had the second listing end both visits. But it would also end that of a script which lists a folder twice between its indexes, and it did nothing for a publish in mid-copy.

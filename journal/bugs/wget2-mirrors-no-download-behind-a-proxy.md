@@ -1,6 +1,6 @@
 # Behind a proxy, a recursive Wget2 gets no download
 
-State: fixed, and in no release
+State: fixed
 
 **Found by** a model that read [the second fix for hidden ranges](cdn-that-hides-a-range-splices-a-download.md).
 
@@ -11,6 +11,10 @@ State: fixed, and in no release
 **Fix.** Wget2 is served by the redirector again. I first spared only requests with a `Referer`, but a recursive run's first URL has none, and was skipped too.
 The same silence already met write-once and pinned files, so a request of Wget2's that has a `Referer` is now never redirected.
 
-**Test.** `TestWhichWgetIsRedirected`, and the case.
+That left `wget2 -r` of one write-once file's URL, which still got nothing. A later model recorded Wget2 2.2: with `-r`, `-m` or `-p` it asks for `text/html` first, and otherwise for `*/*`. Such a request is now never redirected either.
 
-**Cost.** Wget2 is still spliced behind a cache that drops ranges. `wget2 -r` of a single write-once file's URL still gets nothing.
+**Test.** `TestWhichWgetIsRedirected`, seen to fail without each part, and the case.
+
+**Cost.** Wget2 is still spliced behind a cache that drops ranges.
+
+**A wrong guess** was that only its earlier request for `robots.txt` shows a recursive run, which would have needed a memory of each client.

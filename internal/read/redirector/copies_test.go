@@ -3,11 +3,12 @@ package redirector
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
-	"github.com/harborline/slipway/internal/testutil/testbug"
+	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
 func TestAScriptThatListsAFolderTwiceKeepsItsSums(t *testing.T) {
@@ -23,64 +24,144 @@ func TestAScriptThatListsAFolderTwiceKeepsItsSums(t *testing.T) {
 	})
 }
 
-func TestKnownASecondCopyOfAnRPMRepositoryHasTheNewIndex(t *testing.T) {
-	const index = "r/repodata/repomd.xml"
-	var fault error
-	simulate(t, func(s *site) {
-		s.start()
-		for _, text := range []string{"1", "2"} {
-			list := "r/repodata/" + text + "123456789abcdef0123456789abcdef-primary.xml.gz"
-			s.replace(text, index, list)
-			time.Sleep(visit.Pause)
-			s.wantStatus(http.StatusOK, "/r/repodata/", "User-Agent", wget)
-			s.wantBody(text, "/"+list, "User-Agent", wget)
-			time.Sleep(moment)
-			if got := s.get("/"+index, "User-Agent", wget).body; got != text {
-				fault = fmt.Errorf("it has index %s beside list %s", got, text)
+var (
+	rclone = []string{"User-Agent", "rclone/v1.60"}
+	// linked are the headers of a recursive wget, after its first request.
+	linked = []string{"User-Agent", wget, "Referer", "http://dl.example.org/r/"}
+)
+
+func TestEachCopyOfARepositoryHasTheNewIndex(t *testing.T) {
+	for _, index := range []string{"r/repodata/repomd.xml", "r/x86_64/core.db", "r/noarch/repodata.json", "r/dists/stable/InRelease"} {
+		simulate(t, func(s *site) {
+			s.start()
+			for _, text := range []string{"1", "2", "3"} {
+				list := "r/repodata/" + text + "123456789abcdef0123456789abcdef-primary.xml.gz"
+				s.replace(text, index, list, "r/x86_64/a-1-1-any.pkg.tar.zst", "r/other/repodata.json")
+				time.Sleep(visit.Pause)
+				s.wantStatus(http.StatusOK, "/r/", "User-Agent", wget)
+				s.wantBody(text, "/"+list, linked...)
+				s.wantBody(text, "/"+index, linked...)
+				s.wantBody(text, "/r/other/repodata.json", linked...)
 			}
-		}
-	})
-	testbug.Known(t, "wget-copy-of-an-rpm-repository-gets-an-old-repomd", fault)
+		})
+	}
 }
 
-func TestKnownRcloneSeesThatOneFileHasChanged(t *testing.T) {
-	var fault error
+func TestACopyThatAPublishOvertakesKeepsItsVersion(t *testing.T) {
+	for _, tool := range [][2][]string{{{"User-Agent", wget}, linked}, {rclone, rclone}} {
+		simulate(t, func(s *site) {
+			files := []string{"r/a/latest.iso", "r/b/latest.iso", "r/dists/stable/InRelease"}
+			packages := []string{"r/b/old_1.deb", "r/b/old_2.deb", "r/b/old_3.deb"}
+			s.start()
+			s.replace("1", append(files, packages...)...)
+			s.ShowImmutable("*.deb")
+			settle()
+			s.wantStatus(http.StatusOK, "/r/", tool[0]...)
+			s.replace("2", append(files, "r/b/new_1.deb")...)
+			for _, file := range packages { // which take longer than a visit lingers
+				time.Sleep(visit.Linger / 2)
+				s.get("/"+file, tool[1]...)
+			}
+			if got := s.get("/r/b/", tool[1]...).body; !strings.Contains(got, "old_1") || strings.Contains(got, "new_1") {
+				t.Errorf("%s lists %s", tool[0], got)
+			}
+			for _, file := range files {
+				time.Sleep(visit.Pause)
+				s.wantBody("1", "/"+file, tool[1]...)
+			}
+		})
+	}
+}
+
+func TestACopyHoldsNoLaterDownloadBack(t *testing.T) {
 	simulate(t, func(s *site) {
-		const rclone = "rclone/v1.60"
 		s.start()
-		s.replace("1", "a.iso")
-		s.wantBody("1", "/a.iso", "User-Agent", rclone)
-		s.replace("longer", "a.iso")
+		s.replace("1", "r/latest.iso", "r/SHA256SUMS")
+		s.wantStatus(http.StatusOK, "/r/", "User-Agent", wget)
+		s.wantBody("1", "/r/SHA256SUMS", linked...)
+		s.replace("2", "r/latest.iso", "r/SHA256SUMS")
+		s.wantBody("2", "/r/latest.iso", "User-Agent", wget)
+	})
+}
+
+func TestSyncsThatNeverRestMoveAfterAMinute(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/a", "r/b")
+		s.wantStatus(http.StatusOK, "/r/", rclone...)
+		s.wantBody("1", "/r/a", rclone...)
+		s.replace("2", "r/a", "r/b")
+		for range visit.Patience/time.Second + 3 {
+			time.Sleep(time.Second)
+			s.wantStatus(http.StatusOK, "/r/", rclone...)
+		}
+		s.wantBody("2", "/r/b", rclone...)
+	})
+}
+
+// rcloneSees returns the size that rclone is told.
+func (s *site) rcloneSees(path string) int {
+	request := must(http.NewRequest(http.MethodHead, s.url+path, nil))
+	request.Header.Set(rclone[0], rclone[1])
+	got, err := s.client.Do(request)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer got.Body.Close()
+	return int(got.ContentLength)
+}
+
+func TestRcloneSeesThatItsFilesHaveChangedTogether(t *testing.T) {
+	for _, files := range [][]string{{"a.iso"}, {"a.iso", "SHA256SUMS"}} {
+		simulate(t, func(s *site) {
+			s.start()
+			for _, text := range []string{"1", "22", "333"} {
+				s.replace(text, files...)
+				time.Sleep(visit.Pause)
+				for _, file := range files {
+					if size := s.rcloneSees("/" + file); size != len(text) {
+						t.Errorf("%s of %q has size %d; want %d", file, files, size, len(text))
+					}
+					s.wantBody(text, "/"+file, rclone...)
+					if text == "333" {
+						s.replace("meanwhile", files...)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestRclonesLookAtAFileMovesNoCopyOfAFolder(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/a.iso")
+		s.wantBody("1", "/r/a.iso", rclone...)
+		s.replace("22", "r/a.iso")
 		time.Sleep(visit.Pause)
-		request := must(http.NewRequest(http.MethodHead, s.url+"/a.iso", nil))
-		request.Header.Set("User-Agent", rclone)
-		got, err := s.client.Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer got.Body.Close()
-		if got.ContentLength == 1 {
-			fault = fmt.Errorf("HEAD describes version %s", got.Header.Get("Slipway-Version"))
+		listed := s.get("/r/", rclone...).Get("Slipway-Version")
+		time.Sleep(visit.Pause)
+		if size := s.rcloneSees("/r/a.iso"); listed != "2" || size != 1 {
+			t.Errorf("it lists version %s, and then sees size %d", listed, size)
 		}
 	})
-	testbug.Known(t, "rclone-copyto-stays-stale", fault)
 }
 
-func TestKnownUvsNextCommandGetsTheNewestVersion(t *testing.T) {
-	pages := []string{"simple/app/index.html", "simple/lib/index.html"}
-	var fault error
-	simulate(t, func(s *site) {
-		uv := []string{"User-Agent", "uv/0.12.0", "Accept", "application/vnd.pypi.simple.v1+html"}
-		s.start()
-		for _, text := range []string{"1", "2"} {
-			s.replace(text, pages...)
-			time.Sleep(visit.Pause)
-			if got := s.get("/simple/app/", uv...).body; got != text {
-				fault = fmt.Errorf("it gets version %s", got)
+func TestManyDownloadsThatNeverChangeHoldNoSumsBack(t *testing.T) {
+	for change, want := range map[string]string{"latest.iso": "2", "pkg-3.tar.gz": "1", "pkg-": "1"} {
+		simulate(t, func(s *site) {
+			files := []string{"README", "pkg-"}
+			for i := range 60 {
+				files = append(files, fmt.Sprintf("pkg-%d.tar.gz", i))
 			}
-			time.Sleep(time.Second) // it fetches the wheel
-			s.get("/simple/lib/", uv...)
-		}
-	})
-	testbug.Known(t, "uv-stays-stale-at-the-redirector", fault)
+			s.start()
+			s.replace("1", append(files, "latest.iso", "SHA256SUMS")...)
+			for _, file := range files {
+				s.wantBody("1", "/"+file, "User-Agent", wget)
+			}
+			s.Publish(testrepo.Files{change: testrepo.Deleted}, s.a, s.b)
+			s.replace("2", "SHA256SUMS")
+			s.wantBody(want, "/SHA256SUMS", "User-Agent", wget)
+		})
+	}
 }

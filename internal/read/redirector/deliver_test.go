@@ -143,6 +143,8 @@ func TestWhichWgetIsRedirected(t *testing.T) {
 		}
 		s.wantStatus(http.StatusFound, "/v/1/iso/x.iso", "User-Agent", wget2)
 		s.wantBody("one", "/v/1/iso/x.iso", "User-Agent", wget2, "Referer", s.url+"/v/1/iso/")
+		s.wantBody("one", "/v/1/iso/x.iso", "User-Agent", wget2, "Accept", "text/html,application/xhtml+xml,application/xml;q=0.9,*/*;q=0.8")
+		s.wantStatus(http.StatusFound, "/v/1/iso/x.iso", "User-Agent", wget2, "Accept", "*/*")
 	})
 }
 

@@ -53,6 +53,8 @@ type request struct {
 	client clientKind
 	// key stands for the client's address and User-Agent, and is the same at every redirector.
 	key peers.Key
+	// opens is [visit.Request.Opens].
+	opens bool
 }
 
 func newRequest(x serve.Exchange, raw string) *request {
@@ -65,6 +67,9 @@ func newRequest(x serve.Exchange, raw string) *request {
 		r.kind = filename.Index
 	}
 	r.setKind(r.kind)
+	if strings.HasPrefix(x.UserAgent(), "uv/") && !r.isProxied() {
+		r.opens = serve.OfConnection[visit.Connection](x).Use()
+	}
 	return r
 }
 
@@ -81,11 +86,18 @@ func (r *request) setKind(kind filename.Kind) {
 }
 
 // isLoose reports whether a tool such as curl asks for something else than a repository's index. Those have a visit of their own,
-// so that an update which is under way with the same tool doesn't keep a download old.
+// so that an update which is under way with the same tool doesn't keep a download old. So has all of a recursive copy.
 func (r *request) isLoose() bool {
 	isIndex := r.kind == filename.EntryPoint || r.kind == filename.Index || r.kind == filename.HashedIndex || filename.InSuite(r.path)
-	return !isIndex && r.isByDownloader()
+	return (!isIndex || r.isFolder() || r.followsLink()) && r.isByDownloader()
 }
+
+func (r *request) isFolder() bool { return r.path == "" || strings.HasSuffix(r.path, "/") }
+
+// followsLink reports whether the request is a recursive wget's, after its first.
+func (r *request) followsLink() bool { return r.client == downloader && r.Header["Referer"] != nil }
+
+func (r *request) isRclone() bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
 
 func (r *request) isByDownloader() bool { return r.client == carefulClient || r.client == downloader }
 
@@ -95,9 +107,20 @@ func (r *request) forVisit() visit.Request {
 	browses := r.path == "" || strings.HasSuffix(r.path, "/") && r.client != packageManager && !serve.IsPythonInstaller(r.Request)
 	// A client that has given up has since asked elsewhere, and this would look like its next command.
 	hungUp := r.HungUp()
-	copiesTrees := r.client == downloader || strings.HasPrefix(r.UserAgent(), "rclone/")
-	v := visit.Request{Path: r.path, Looks: browses || hungUp, Copies: copiesTrees && browses && !hungUp && !r.isHead()}
+	v := visit.Request{
+		Path: r.path, Looks: browses || hungUp, Opens: r.opens, Follows: r.followsLink(), Syncs: r.isRclone(),
+		Copies: (r.client == downloader || r.isRclone()) && browses && !hungUp && !r.isHead(),
+	}
 	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())
+}
+
+// mayGetNewFile reports whether the request may move its visit to a version that has the file which it lacks.
+// A new project's page may do so only as a command's first, since the others have been old.
+func (r *request) mayGetNewFile(v visit.Visit) bool {
+	if serve.IsPythonInstaller(r.Request) {
+		return v.Rounds.FollowPause()
+	}
+	return !v.HasEntry() && r.client != packageManager
 }
 
 // hasOwnConnection reports whether the request's connection is that of one command, which asks for nothing twice.
@@ -134,8 +157,9 @@ func (r *request) refusesWholeAsPart() bool {
 }
 
 // skipsRedirects reports whether the client is a recursive Wget2, which follows none to another host, and exits 0.
+// Its first URL has no Referer, but it asks for HTML, where any other run takes "*/*".
 func (r *request) skipsRedirects() bool {
-	return serve.IsWget2(r.Request) && r.Header["Referer"] != nil
+	return serve.IsWget2(r.Request) && (r.Header["Referer"] != nil || strings.HasPrefix(r.Header.Get("Accept"), "text/html"))
 }
 
 func (r *request) asksForAll() bool { return !r.isHead() && r.Header["Range"] == nil }

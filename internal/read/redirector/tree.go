@@ -62,7 +62,7 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	if kind, may := filename.UnlessPacmans(r.path); may && r.isByDownloader() && !t.mayBePacmans(r) {
 		r.setKind(kind)
 	}
-	inVisit := r.kind != filename.HashedIndex && (!r.isPackage() || !t.knowsItsBytes(r))
+	inVisit := r.followsLink() || r.kind != filename.HashedIndex && (!r.isPackage() || !t.knowsItsBytes(r))
 	if inVisit || r.client != packageManager {
 		t.offer.take()
 	}
@@ -76,6 +76,8 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	case r.isPackage():
 		if r.isLoose() {
 			t.noteDownload(r, from)
+		} else if r.isRclone() { // whose copy goes on
+			t.noteSent(r, true)
 		}
 		return t.files.deliver(r, from)
 	}

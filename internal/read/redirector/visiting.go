@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +21,8 @@ import (
 const (
 	// compareWithin bounds the comparisons for one request. Whatever is left counts as changed.
 	compareWithin = time.Second
+	// mostCompared bounds the names that one [visit.Wildcard] is compared by.
+	mostCompared = 1000
 	// lookEvery is how often a held request looks whether its visit has moved.
 	lookEvery = 10 * time.Millisecond
 )
@@ -100,7 +103,7 @@ func (t *treeHandler) findInVisit(r *request, asked visit.Request, connection *v
 		return from, err
 	case filename.IsVersioned(r.path):
 		from, err = t.findVersioned(ctx, r)
-	case !v.HasEntry() && r.client != packageManager && t.offer.version() > version:
+	case t.offer.version() > version && r.mayGetNewFile(v):
 		from, err = t.findIn(ctx, t.offer.version(), r)
 	}
 	if err == nil && from.entry.Kind != manifest.Absent && from.root.Version > version {
@@ -133,6 +136,9 @@ func (t *treeHandler) offerOf(ctx context.Context, version uint64) visit.Offer {
 	return visit.Offer{Version: version, Differs: func(file string, older, newer uint64) bool {
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
+		if start, isMany := strings.CutSuffix(file, visit.Wildcard); isMany {
+			return t.compareAll(ctx, start, older, newer)
+		}
 		entry, differs := t.compare(ctx, file, older, newer)
 		// A Release needn't give the hashes of its lists, and apt does without one.
 		if folder, name := path.Split(file); !differs && (name == "Release" || name == "InRelease" && entry.Kind == manifest.File) {
@@ -147,6 +153,27 @@ func (t *treeHandler) compare(ctx context.Context, file string, one, other uint6
 	a, errA := t.entryIn(ctx, one, file)
 	b, errB := t.entryIn(ctx, other, file)
 	return a, errA != nil || errB != nil || a.Kind != b.Kind || a.Sum != b.Sum || a.Kind == manifest.Dir && a.Tree != b.Tree
+}
+
+// compareAll reports whether any file that one version has, of those in a folder whose paths begin alike, may differ in another.
+func (t *treeHandler) compareAll(ctx context.Context, start string, one, other uint64) bool {
+	name, prefix := path.Split(start)
+	root, errRoot := t.offer.root(ctx, one)
+	folder, err := t.entryIn(ctx, one, name)
+	if errRoot != nil || err != nil || folder.Kind != manifest.Dir {
+		return true
+	}
+	differsAt := func(file string) bool { _, differs := t.compare(ctx, file, one, other); return differs }
+	seen := 0
+	for entry, err := range t.manifests.Tree(root).List(serve.ForVersion(ctx, one), folder, prefix) {
+		if err == nil && !strings.HasPrefix(entry.Name, prefix) {
+			break
+		}
+		if seen++; err != nil || seen > mostCompared || entry.Kind != manifest.Dir && differsAt(name+entry.Name) {
+			return true
+		}
+	}
+	return prefix != "" && differsAt(start)
 }
 
 func (t *treeHandler) entryIn(ctx context.Context, version uint64, file string) (manifest.Entry, error) {

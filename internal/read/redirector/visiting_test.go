@@ -479,3 +479,23 @@ func TestACopyOfManyFoldersListsTheNewest(t *testing.T) {
 		}
 	})
 }
+
+func TestAStopLeavesNoDoubtOfWhatWasDownloaded(t *testing.T) {
+	for cutOff, want := range map[bool]string{false: "2", true: "1"} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.replace("1", "README", "SHA256SUMS")
+			s.wantBody("1", "/README", "User-Agent", wget)
+			s.stop()
+			if cutOff {
+				must(0, os.Remove(must(filepath.Glob(s.config.State + "/redirector/*/visits.whole"))[0]))
+			}
+			s.start()
+			s.wantStatus(http.StatusOK, "/-/latest")
+			s.start() // which ends no earlier doubt
+			s.replace("2", "SHA256SUMS")
+			settle()
+			s.wantBody(want, "/SHA256SUMS", "User-Agent", wget)
+		})
+	}
+}

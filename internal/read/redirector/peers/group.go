@@ -108,6 +108,13 @@ func (g *Group) enqueue(key Key, apply Change) *change {
 	return c
 }
 
+// isChanging reports whether any round is under way.
+func (g *Group) isChanging() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.waiting) > 0
+}
+
 // Newest returns a version that is no lower than any given before the call, and below which none is given after it.
 func (g *Group) Newest(ctx context.Context) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, agreeWithin)

@@ -20,7 +20,7 @@ const (
 // Run catches up with the peers, and then keeps in touch with them until ctx ends.
 func (g *Group) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	defer g.log.close()
+	defer func() { g.log.close(g.isChanging()) }()
 	defer g.links.close()
 	defer running.Wait()
 	copied := make(chan *link, len(g.links.all))

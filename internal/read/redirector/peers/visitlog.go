@@ -3,6 +3,7 @@ package peers
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -33,6 +34,8 @@ type visitLog struct {
 	// listed is the last file whose name has been synced.
 	listed *os.File
 	closed bool
+	// doubted is when the log was last known to have missed a write, or may have.
+	doubted time.Time
 	// written counts the writes, of which the first synced are on the disk.
 	written, synced uint64
 	syncing         sync.Mutex
@@ -53,8 +56,12 @@ type logged struct {
 
 func (l *visitLog) olderPath() string { return l.path + ".old" }
 
+// wholePath is that of an empty file, which says between a stop and the next start that the log has missed nothing.
+func (l *visitLog) wholePath() string { return l.path + ".whole" }
+
 // replay merges the visits that may still last into a ledger.
 func (l *visitLog) replay(into *ledger) {
+	isWhole := os.Remove(l.wholePath()) == nil && durable.SyncDir(filepath.Dir(l.path)) == nil
 	for _, path := range []string{l.olderPath(), l.path} {
 		file, err := os.Open(path)
 		if err != nil {
@@ -68,7 +75,9 @@ func (l *visitLog) replay(into *ledger) {
 			}
 			entry.Quiet += max(time.Since(entry.At), 0) // a clock may start behind
 			if s := entry.slot(); entry.Quiet <= visit.MaxStale {
-				s.visit = s.visit.Restored()
+				if !isWhole {
+					s.visit, l.doubted = s.visit.Restored(), time.Now()
+				}
 				into.merge(entry.Key, s)
 			}
 		}
@@ -90,8 +99,8 @@ func (l *visitLog) append(r record) (turned bool) {
 		l.file, _ = os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		l.opened = time.Now()
 	}
-	if l.file != nil {
-		_, _ = l.file.Write(append([]byte("\n"), line...)) // which also ends a line that was cut short
+	if _, err := l.file.Write(append([]byte("\n"), line...)); err != nil { // which also ends a line that was cut short
+		l.doubted = time.Now()
 	}
 	l.written++
 	return turned
@@ -115,19 +124,29 @@ func (l *visitLog) sync() {
 	file, retired, written := l.file, l.retired, l.written
 	l.retired = nil
 	l.mu.Unlock()
+	err := file.Sync()
 	for _, old := range retired {
-		_, _ = old.Sync(), old.Close()
+		err = errors.Join(err, old.Sync(), old.Close())
 	}
-	_ = file.Sync()
 	if l.listed != file {
-		_ = durable.SyncDir(filepath.Dir(l.path))
+		err = errors.Join(err, durable.SyncDir(filepath.Dir(l.path)))
 	}
 	l.listed, l.synced = file, written
+	if err != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.doubted = time.Now()
+	}
 }
 
-func (l *visitLog) close() {
+// close marks the log as whole, unless changes are still on their way or a visit that may last has missed one.
+func (l *visitLog) close(pending bool) {
+	l.sync()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if !pending && time.Since(l.doubted) > visit.MaxStale {
+		_ = durable.WriteFile(l.wholePath(), nil, 0o600) // without it the next start is only more careful
+	}
 	if l.closed = true; l.file != nil {
 		_ = l.file.Close()
 		l.file = nil

@@ -91,7 +91,7 @@ func TestALoneRedirectorSyncsAVisitBeforeItGivesItsVersion(t *testing.T) {
 func TestACrowdSharesItsSyncs(t *testing.T) {
 	testnet.Bubble(t, func(t *testing.T) {
 		log := newVisitLog(filepath.Join(t.TempDir(), "visits"))
-		defer log.close()
+		defer log.close(false)
 		var crowd sync.WaitGroup
 		flushes := map[uint64]bool{}
 		for key := range Key(1000) {

@@ -2,12 +2,19 @@ package visit
 
 import "slices"
 
-// A Connection is one of apt's or pacman's, with no proxy between. It belongs to one command, so it keeps to that command's version
+// A Connection is one of apt's, pacman's or uv's, with no proxy between. It belongs to one command, so it keeps to that command's version
 // when the visit moves on a guess, or for another machine at the address. The zero value has been given nothing.
 type Connection struct {
 	version  uint64
 	entries  []string
 	overlaps bool
+	used     bool
+}
+
+// Use notes a request of any kind, and reports whether it is the first.
+func (c *Connection) Use() (first bool) {
+	first, c.used = !c.used, true
+	return first
 }
 
 // Choose returns the version for a request, given the visit's.

@@ -27,6 +27,14 @@ type Request struct {
 	Looks bool
 	// Copies says that it looks at a folder, as a tool that copies a tree does once in each command.
 	Copies bool
+	// Follows says that the client found the path in a page, as a recursive wget does.
+	Follows bool
+	// Syncs says that the client keeps what it lists, and keeps its own copy of a file if the answer to a HEAD fits that, as rclone does.
+	Syncs bool
+	// compares says that this is such a HEAD.
+	compares bool
+	// Opens says that it is the first on its connection, of a client that keeps its connections until its command ends, as uv does.
+	Opens bool
 	// Continues says that the request is known to be in the middle of a command, so that it moves nothing.
 	Continues bool
 	// Overlaps says that the client may ask for several entry points at once. Any other asks for each in turn.
@@ -63,6 +71,7 @@ func (r Request) From(method, agent string, kind filename.Kind, loose bool) Requ
 	case kind == filename.Package, kind == filename.Other && loose && !filename.MayDescribeAnother(r.Path):
 		r.Role = File
 	}
-	r.Looks = r.Looks || isHead
+	r.compares = isHead && r.Syncs
+	r.Looks = r.Looks || isHead && !r.compares
 	return r
 }

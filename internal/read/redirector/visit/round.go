@@ -87,6 +87,10 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 			return true, true
 		}
 	}
+	// uv asks for each page once, in any order after the first, and in mid-command it has a connection.
+	if last := lastRound(o.Turns); r.Opens && quiet >= Pause && len(last) > 0 && last[0].Name == name {
+		return true, true
+	}
 	needed := otherRounds
 	if len(round) == 1 {
 		needed = loneRounds
@@ -100,7 +104,7 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 	rest, longest, beforeFirst := quiet, Turn{}, time.Duration(0) // between the rounds; within them
 	for i, turn := range turns {
 		switch place := i % len(round); {
-		case turn.Failed, turn.Name != round[place].Name:
+		case turn.Failed, turn.Name != round[place].Name && (r.Role == Entry || place == 0 || !slices.ContainsFunc(round, turn.isSameAs)):
 			return false, inTurn
 		case place == 0 && i > 0:
 			rest = min(rest, turn.Gap)
@@ -126,13 +130,16 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 // comeInAnyOrder reports whether a request makes so many of the last round's entry points, asked for again since a [Pause], that they begin a command.
 // A client that asks for several at once keeps to no order, so it is enough that the round stood apart, and had none twice.
 // None of the changed files that have been given may be among them.
-func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, given []Read) bool {
+func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, held, given []Read) bool {
 	turns := append(slices.Clone(o.Turns), Turn{Name: nameOf(r.Path), Gap: quiet})
 	pause := lastIndexFunc(turns, func(t Turn) bool { return t.Gap >= Pause })
 	if r.Role != Entry || pause <= 0 {
 		return false
 	}
 	round, again := lastRound(turns[:pause]), 0
+	if mayFollowPrompt(round, held, given) {
+		return false
+	}
 	for _, turn := range turns[pause:] {
 		if slices.ContainsFunc(given, func(read Read) bool { return nameOf(read.Path) == turn.Name }) {
 			return false
@@ -142,6 +149,17 @@ func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, given []Read) boo
 		}
 	}
 	return again >= r.wide()
+}
+
+// mayFollowPrompt reports whether dnf may be fetching entry points again that it has imported a key for. It has then read their signatures and
+// not their lists, as it also does when nothing is new. But only a poll does that twice, with all the changed ones in the second round.
+func mayFollowPrompt(round []Turn, held, given []Read) bool {
+	isLeftOut := func(read Read) bool {
+		return read.Quiet <= Linger && !slices.ContainsFunc(round, Turn{Name: nameOf(read.Path)}.isSameAs)
+	}
+	return slices.ContainsFunc(held, func(read Read) bool {
+		return read.Checking && (read.Checks < 2 || slices.ContainsFunc(given, isLeftOut))
+	})
 }
 
 // lastRound returns the turns since the last [Pause], or none if they may be of two commands, or of one that has retries to make.
@@ -210,6 +228,9 @@ func (o *Rounds) add(r Request, quiet time.Duration, seen company, prompted bool
 	}
 	o.Turns = o.Turns[max(len(o.Turns)-maxTurns, 0):]
 }
+
+// FollowPause reports whether the last turn did.
+func (o Rounds) FollowPause() bool { return len(o.Turns) > 0 && o.Turns[len(o.Turns)-1].Gap >= Pause }
 
 // isRetry reports whether a request that follows a silence repeats the last turn at once, or after its answer failed.
 func (o Rounds) isRetry(r Request, quiet time.Duration) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 // A Trail is what a visit has done. Its durations count up to [Visit.Last], so it needs no clock to travel.
@@ -19,8 +20,10 @@ type Trail struct {
 	Rounds Rounds        `json:"rounds,omitzero"`
 	// Next, if it is above the visit's version, is that to which the command under way is expected to move.
 	Next uint64 `json:"next,omitempty"`
-	// Folders stand for those that a tool listed before it had read anything, as one that copies them does.
+	// Folders stand for those whose listings seem to have begun a command, by a tool that copies them.
 	Folders []uint32 `json:"folders,omitempty"`
+	// Copying says that such a tool has listed any folder.
+	Copying bool `json:"copying,omitempty"`
 	// Refused says that a request has been refused, since the visit's version is gone.
 	Refused bool `json:"refused,omitempty"`
 }
@@ -39,6 +42,8 @@ type Read struct {
 	Awaited bool `json:"awaited,omitempty"`
 	// Checking says that an entry point's signature has been read, but not yet its list. dnf may be asking about the key, and then fetches it again.
 	Checking bool `json:"checking,omitempty"`
+	// Checks counts such readings of the signature, since the list was read or the visit moved.
+	Checks int `json:"checks,omitempty"`
 }
 
 // Unknown is the trail of a visit of which only the version is known.
@@ -73,7 +78,11 @@ func (t *Trail) touch(file string) {
 	for i, read := range t.Reads {
 		if read.covers(file) {
 			t.Reads[i].Quiet = 0
-			t.Reads[i].Checking = file == read.Path+".asc" || read.Checking && !strings.Contains(path.Base(file), "primary")
+			if file == read.Path+".asc" {
+				t.Reads[i].Checking, t.Reads[i].Checks = true, read.Checks+1
+			} else if strings.Contains(path.Base(file), "primary") {
+				t.Reads[i].Checking, t.Reads[i].Checks = false, 0
+			}
 			t.Rounds.Listed = t.Rounds.Listed || read.Path != file
 		}
 	}
@@ -92,11 +101,20 @@ func (t *Trail) give(r Request) {
 	t.Reads[i].Quiet, t.Reads[i].Hold, t.Reads[i].Awaited, t.Reads[i].Checking = 0, 0, false, false
 }
 
+// isVague reports whether a read may stand for files that were never read.
+func (read Read) isVague() bool {
+	return read.Path == anything || strings.HasSuffix(read.Path, Wildcard)
+}
+
+func (read Read) isFile() bool { return read.Role == File && !read.isFolder() }
+
+// isFolder reports whether a read is of all beneath a folder, as that of [anything] is of the top one.
+func (read Read) isFolder() bool { return read.Path == anything || strings.HasSuffix(read.Path, "/") }
+
 // add returns the place of a new read. One for which there is no room counts as a read of [anything].
 func (t *Trail) add(read Read) int {
-	isFile := func(read Read) bool { return read.Role == File && read.Path != anything }
-	if files := len(t.Reads) - len(slices.DeleteFunc(slices.Clone(t.Reads), isFile)); isFile(read) && files >= maxFiles {
-		oldest := slices.IndexFunc(t.Reads, isFile)
+	if files := len(t.Reads) - len(slices.DeleteFunc(slices.Clone(t.Reads), Read.isFile)); read.isFile() && files >= maxFiles && !t.joinFiles() {
+		oldest := slices.IndexFunc(t.Reads, Read.isFile)
 		t.Reads = slices.Delete(t.Reads, oldest, oldest+1)
 		t.addAnything(File)
 	}
@@ -105,6 +123,39 @@ func (t *Trail) add(read Read) int {
 	}
 	t.Reads = append(t.Reads, read)
 	return len(t.Reads) - 1
+}
+
+// joinFiles makes one read, with a [Wildcard], of the two files of a folder whose paths begin most alike. It reports whether a folder has two.
+func (t *Trail) joinFiles() bool {
+	kept, dropped, longest := 0, 0, -1
+	for i, one := range t.Reads {
+		for j, other := range t.Reads[:i] {
+			if !one.isFile() || !other.isFile() {
+				continue
+			}
+			a, b := strings.TrimSuffix(one.Path, Wildcard), strings.TrimSuffix(other.Path, Wildcard)
+			n := sharedLength(a, b)
+			if n > longest && !strings.Contains(a[n:], "/") && !strings.Contains(b[n:], "/") {
+				kept, dropped, longest = j, i, n
+			}
+		}
+	}
+	if longest >= 0 {
+		t.Reads[kept] = Read{Path: t.Reads[kept].Path[:longest] + Wildcard, Role: File, Quiet: min(t.Reads[kept].Quiet, t.Reads[dropped].Quiet)}
+		t.Reads = slices.Delete(t.Reads, dropped, dropped+1)
+	}
+	return longest >= 0
+}
+
+// sharedLength returns that of the whole characters with which two texts both begin.
+func sharedLength(a, b string) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	for n > 0 && n < len(a) && !utf8.RuneStart(a[n]) {
+		n--
+	}
+	return n
 }
 
 // addAnything returns the place of the read of [anything]. That is a file only while it stands for nothing else.

@@ -5,6 +5,7 @@
 //
 //   - nobody can tell: all that it has read is the same in the newer version, except what is being asked for again at this moment;
 //   - it has been silent, with no answer unfinished;
+//   - it copies a folder again: see [Trail.copiesAgain];
 //   - it polls, which is the one guess: see [Rounds];
 //   - it is never quiet: see [Trail.isOverdue].
 //
@@ -44,6 +45,8 @@ const (
 	maxPath    = 512
 	// anything is the path of a read that differs in every version.
 	anything = ""
+	// Wildcard ends the path of a read that stands for all the files of a folder whose names begin so. No path in a tree has it.
+	Wildcard = "\x00"
 )
 
 // An Offer is the newest version.
@@ -69,12 +72,16 @@ type Visit struct {
 
 // Ask returns the visit after a request. Its version is the answer's, unless it [Visit.Holds] the request.
 func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
-	if !v.Lasts(now) || now.Sub(v.Last) >= Pause && v.isEndedBy(r) {
+	if !v.Lasts(now) || v.isEndedBy(r, now.Sub(v.Last)) {
 		v = Visit{Version: max(offer.Version, v.Version), Last: now}
 	}
-	if r.Copies && len(v.Reads) == 0 && len(v.Folders) < maxFolders && !slices.Contains(v.Folders, nameOf(r.Path)) {
-		v.Folders = append(slices.Clone(v.Folders), nameOf(r.Path))
+	if r.Copies {
+		v.noteListing(r, now.Sub(v.Last))
 	}
+	if r.Follows && v.Copying && v.Stale <= MaxStale {
+		return v.copied(folderOf(r.Path), File, offer, now)
+	}
+	r.Looks = r.Looks || r.compares && v.Copying // which must fit the listing
 	newest, within := offer.Version, v.isWithinCommand(r, offer, now.Sub(v.Last))
 	// mayRename says that the command may get the offer's version, though its earlier answers have named one.
 	mayRename := !within || v.Next > v.Version
@@ -85,6 +92,9 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	// An index that has changed without its entry point would otherwise never be newer.
 	if len(changed) == 0 && (mayRename || r.Role == Index && !r.Continues && offer.isNewer(r.Path, v.Version)) {
 		v = v.MovedTo(offer.Version)
+	}
+	if r.Copies && r.Syncs {
+		return v.copied(r.Path, Index, offer, now)
 	}
 	if r.Looks {
 		return v
@@ -122,7 +132,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 		v = v.MovedTo(offer.Version)
 	case verdict == guess, verdict == force:
 		v = v.MovedTo(offer.Version)
-		v.Reads = slices.DeleteFunc(v.Reads, func(read Read) bool { return read.Path == anything || read.Quiet > Linger })
+		v.Reads = slices.DeleteFunc(v.Reads, func(read Read) bool { return read.isVague() || read.Quiet > Linger })
 	case verdict != stay && i >= 0:
 		v.Reads[i].Hold, v.Reads[i].Awaited, v.Rounds.Due = Moment, false, v.Rounds.Due || verdict == holdAndGuess
 		return v
@@ -131,10 +141,9 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	return v
 }
 
-// isEndedBy reports whether a request that follows a [Pause] can only be of a new command.
-// conda and its kin give up at a refusal, before they have asked for the rest. A copy begins with a listing, and makes none twice.
-func (t Trail) isEndedBy(r Request) bool {
-	return t.Refused && r.Parallel || r.Copies && len(t.Owed) == 0 && slices.Contains(t.Folders, nameOf(r.Path))
+// isEndedBy reports whether a request can only be of a new command. conda and its kin give up at a refusal, before they have asked for the rest.
+func (t Trail) isEndedBy(r Request, quiet time.Duration) bool {
+	return quiet >= Pause && t.Refused && r.Parallel || t.copiesAgain(r, quiet)
 }
 
 // Holds reports whether the request that [Visit.Ask] has just had must wait, for a [Moment] or until the version changes, and then [Visit.Take].
@@ -191,7 +200,7 @@ func (v Visit) Proxied(bytes int64, now time.Time) Visit {
 // Otherwise the visit keeps the lost one, and the command fails.
 func (v Visit) Lost(r Request, offer Offer, now time.Time) Visit {
 	v.Reads = slices.DeleteFunc(slices.Clone(v.Reads), func(read Read) bool {
-		return read.Path == r.Path || min(read.Quiet, v.Stale) > Linger || read.Role == File && r.Role == File
+		return read.Path == r.Path || min(read.Quiet, v.Stale) > Linger || read.Role == File && r.Role == File && !r.Follows
 	})
 	if len(v.Reads) == 0 || v.Rounds.beginAfresh(r) {
 		return Visit{}.Ask(r, offer, now)
@@ -205,7 +214,7 @@ func (v Visit) MovedTo(version uint64) Visit {
 	if version > v.Version {
 		v.Version, v.Stale, v.Reads, v.Rounds.Due, v.Refused = version, 0, slices.Clone(v.Reads), false, false
 		for i := range v.Reads {
-			v.Reads[i].Asks = 0
+			v.Reads[i].Asks, v.Reads[i].Checks = 0, 0
 		}
 	}
 	return v

@@ -1,0 +1,77 @@
+package redirector
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/harborline/slipway/internal/read/redirector/visit"
+)
+
+var (
+	uv       = []string{"User-Agent", "uv/0.12.0", "Accept", "application/vnd.pypi.simple.v1+html"}
+	projects = []string{"simple/app/index.html", "simple/a/index.html", "simple/b/index.html"}
+)
+
+// asOneCommand runs requests that keep their connection.
+func (s *site) asOneCommand(run func(*door)) {
+	machine := &site{t: s.t, client: &http.Client{Transport: &http.Transport{DialContext: s.network.Dial}}}
+	defer machine.client.CloseIdleConnections()
+	run(&door{site: machine, url: s.url})
+}
+
+func TestUvsNextCommandGetsTheNewestVersion(t *testing.T) {
+	orders := [][]string{{"a", "b"}, {"b", "a"}}
+	for _, proxy := range [][]string{nil, {"X-Forwarded-For", "192.0.2.1"}} {
+		simulate(t, func(s *site) {
+			headers := append(proxy, uv...)
+			s.start()
+			for i, text := range []string{"1", "2", "3", "4"} {
+				s.replace(text, projects...)
+				time.Sleep(visit.Pause)
+				if proxy != nil && i == 1 { // its second round has yet to be seen
+					text = "1"
+				}
+				s.asOneCommand(func(d *door) {
+					d.wantBody(text, "/simple/app/", headers...)
+					time.Sleep(time.Second) // it fetches the wheel
+					for _, name := range orders[i%2] {
+						d.wantBody(text, "/simple/"+name+"/", headers...)
+					}
+				})
+			}
+		})
+	}
+}
+
+// The commands are "a", soon after "app a", and that takes long over a wheel.
+func TestUvThatNeedsAnEarlierCommandsProjectKeepsItsVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", projects...)
+		s.wantBody("1", "/simple/a/", uv...)
+		time.Sleep(time.Second)
+		s.asOneCommand(func(d *door) {
+			d.wantBody("1", "/simple/app/", uv...)
+			s.replace("2", projects...)
+			time.Sleep(2 * visit.Pause)
+			d.wantBody("1", "/simple/a/", uv...)
+		})
+	})
+}
+
+func TestANewProjectIsFoundOnlyAtTheStartOfACommand(t *testing.T) {
+	for _, headers := range [][]string{uv, {"User-Agent", "pip/24.0", "Accept", uv[3]}} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.replace("1", projects...)
+			s.wantBody("1", "/simple/app/", headers...)
+			s.replace("2", append(projects, "simple/new/index.html")...)
+			time.Sleep(visit.Pause)
+			s.wantBody("1", "/simple/a/", headers...)
+			s.wantStatus(http.StatusNotFound, "/simple/new/", headers...)
+			time.Sleep(visit.Pause)
+			s.wantBody("2", "/simple/new/", headers...)
+		})
+	}
+}

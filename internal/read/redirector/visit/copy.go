@@ -1,0 +1,61 @@
+package visit
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A recursive wget or rclone begins with a listing, and makes none twice. It counts as having read the whole of each folder that it copies.
+
+// copiesAgain reports whether a request that follows a silence begins another copy. That waits for a [Pause] only if other machines' files may be at stake.
+func (t Trail) copiesAgain(r Request, quiet time.Duration) bool {
+	if !r.Copies || r.Follows {
+		return false
+	}
+	isFree := quiet >= Pause && len(t.Owed) == 0 || t.hasCopied() && (t.Stale > Patience || !slices.ContainsFunc(t.Reads, isNoFolder))
+	return isFree && slices.Contains(t.Folders, nameOf(r.Path)) || t.hasCopied() && t.Stale > MaxStale
+}
+
+func (t Trail) hasCopied() bool { return t.Copying && slices.ContainsFunc(t.Reads, Read.isFolder) }
+
+func isNoFolder(read Read) bool { return !read.isFolder() }
+
+// noteListing notes one that follows a silence. A script that has read other things, and then lists a folder twice, is no copy.
+func (t *Trail) noteListing(r Request, quiet time.Duration) {
+	// The tool may first have asked for the folder as a file.
+	t.Reads = slices.DeleteFunc(slices.Clone(t.Reads), func(read Read) bool { return read.Path+"/" == r.Path })
+	if len(t.Reads) == 0 {
+		t.Rounds = Rounds{}
+	}
+	if name := nameOf(r.Path); !r.Follows && (len(t.Reads) == 0 || quiet >= Pause && (r.Syncs || t.hasCopied())) && !slices.Contains(t.Folders, name) {
+		t.Folders = append(slices.Clone(t.Folders[max(len(t.Folders)-maxFolders+1, 0):]), name)
+	}
+	t.Copying = true
+}
+
+// copied returns the visit after a request of a folder's copy, which keeps its version. With the role of a [File], it holds no later download back.
+func (v Visit) copied(folder string, role Role, offer Offer, now time.Time) Visit {
+	if v, _ = v.at(now); offer.Version > v.Version {
+		v.Stale = max(v.Stale, 1)
+	}
+	i := slices.IndexFunc(v.Reads, func(read Read) bool {
+		return read.Path != anything && read.isFolder() && strings.HasPrefix(folder, read.Path)
+	})
+	switch {
+	case i >= 0:
+	case folder == anything || v.find(anything) >= 0:
+		i = v.addAnything(role)
+	default:
+		i = v.add(Read{Path: folder, Role: role})
+	}
+	v.Reads[i].Quiet = 0
+	return v
+}
+
+// folderOf returns the folder whose listing has a file, or another folder.
+func folderOf(file string) string {
+	folder, _ := path.Split(strings.TrimSuffix(file, "/"))
+	return folder
+}

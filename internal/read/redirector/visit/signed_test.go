@@ -1,0 +1,70 @@
+package visit
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/harborline/slipway/internal/format/filename"
+	"github.com/harborline/slipway/internal/testutil/testbug"
+)
+
+// check asks as dnf 5 does for signed repositories, when it finds nothing new or lacks their key. It returns the version that the first gets.
+func (c *client) check(repositories ...int) (first uint64) {
+	c.now = c.now.Add(2 * Pause)
+	request := func(repository int, name string) Request {
+		path := fmt.Sprint(repository, "/repodata/", name)
+		return Request{Path: path}.From("GET", "libdnf", filename.KindOf(path), false)
+	}
+	for i := 0; i < len(repositories); i += 3 {
+		var held []Request
+		for _, repository := range repositories[i : i+3] {
+			r := request(repository, "repomd.xml")
+			if c.Visit = c.Ask(r, c.offer(), c.now); c.Holds(r) {
+				held = append(held, r)
+			}
+		}
+		for _, r := range held {
+			c.Visit = c.Take(r, c.now)
+		}
+		for _, repository := range repositories[i : i+3] {
+			c.Visit = c.Ask(request(repository, "repomd.xml.asc"), c.offer(), c.now)
+		}
+		if i == 0 {
+			first = c.Version
+		}
+	}
+	return first
+}
+
+func TestDnf5ThatPollsSignedRepositoriesGetsTheNewestVersion(t *testing.T) {
+	c := newClient(t, true)
+	c.check(0, 1, 2, 3, 4, 5)
+	c.check(3, 5, 1, 0, 4, 2)
+	c.newest++
+	c.want(2, c.check(1, 4, 0, 5, 2, 3))
+}
+
+// With lists from an earlier command, it checks all, fetches the changed ones, asks about their key, and fetches those again.
+func TestDnf5ThatMeetsANewKeyKeepsItsVersion(t *testing.T) {
+	c := newClient(t, true)
+	c.check(0, 1, 2, 3, 4, 5)
+	c.check(3, 5, 1, 0, 4, 2)
+	c.newest++
+	c.want(2, c.check(1, 4, 0, 5, 2, 3))
+	c.newest++
+	c.want(2, c.check(5, 3, 4))
+	c.want(2, c.check(4, 5, 3))
+}
+
+// The second command begins as the first would go on, after a prompt for three repositories' key.
+func TestKnownDnf5WithSignedRepositoriesGetsTheNewestVersionAtOnce(t *testing.T) {
+	c := newClient(t, true)
+	c.check(0, 1, 2, 3, 4, 5)
+	c.newest++
+	var fault error
+	if got := c.check(3, 5, 1, 0, 4, 2); got != 2 {
+		fault = fmt.Errorf("it stays at version %d", got)
+	}
+	c.want(2, c.check(1, 4, 0, 5, 2, 3))
+	testbug.Known(t, "dnf5-with-signed-repositories-stays-stale", fault)
+}
