@@ -46,6 +46,22 @@ func TestAFullExportTakesARevertThoughItsStateIsOnThatDisk(t *testing.T) {
 	s.want("3", export+" 2>/dev/null")
 }
 
+func TestAFullStateDiskCostsAnExportNoUnfinishedTree(t *testing.T) {
+	need(t)
+	s := newLoneSite(t, time.Hour)
+	s.mountOrSkip("disk", "mount -t tmpfs -o size=1m none")
+	s.mountOrSkip("var", "mount -t tmpfs -o size=1m none")
+	const export, count = "slipway export disk/export --state var/state", "find disk/export/trees -name 'x*' | wc -l"
+	s.sh("seq 400 | split -l1 - tree/x; slipway publish tree")
+	s.wantExit(1, "no space left", export)
+	had := strings.TrimSpace(s.sh(count))
+	s.sh("mount -o remount,size=8m disk; cat /dev/zero >var/filler || true; touch tree/index; slipway publish tree")
+	s.wantExit(1, "no space left", export)
+	if s.want(had, count); had == "0" {
+		t.Error("no file had arrived")
+	}
+}
+
 func TestAnExclusionFreesAFullExport(t *testing.T) {
 	need(t)
 	s := newLoneSite(t, time.Hour)

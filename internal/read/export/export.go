@@ -247,7 +247,7 @@ func (e *Export) update(ctx context.Context, following bool) (*session.Session, 
 	for discarded := false; ; {
 		s, result, err := e.attempt(ctx, following)
 		again := errors.Is(err, errNewOrders)
-		if isFull(err) {
+		if isFull(err) && (!errors.Is(err, errNewVersion) || !e.hasRoom()) { // the state folder may be on another disk
 			again = e.makeRoom()
 			superseded := errors.Is(err, errNewVersion) || s != nil && (s.Root().Version != e.state.Fetching || e.excludesOthers())
 			if !again && !discarded && superseded {

@@ -3,6 +3,7 @@ package export
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -290,6 +291,19 @@ func (e *Export) makeRoom() bool {
 		}
 	}
 	return false
+}
+
+// hasRoom reports whether the export's own disk takes more than a pin has to save.
+func (e *Export) hasRoom() bool {
+	dir := e.path(privateName, mendingName) // which each attempt clears
+	defer func() { _ = os.RemoveAll(dir) }()
+	if os.MkdirAll(dir, 0o700) != nil {
+		return false
+	}
+	data := make([]byte, 64<<10)
+	_, _ = rand.Read(data) // so that no file system can pack it
+	_, err := durable.WriteTemp(dir, "room*", data, 0o600)
+	return err == nil
 }
 
 // discardWorkTree deletes the work tree, and reports whether there was one. The
