@@ -2,9 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-
-	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestABackupFromBeforeAnEarlierRecoveryGivesItsStages(t *testing.T) {
@@ -121,19 +120,43 @@ func TestAJobThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) 
 	d.origin.Nodes[0].Start()
 	d.sh("slipway grant resume ci")
 	d.wantExit(2, "would undo the revert", rerunScripts+"named 2 1000000001 job")
+	d.wantExit(2, "would undo the revert", strings.Replace(rerunScripts, "echo bad", "echo rebuilt", 1)+"named 3 1000000001 job")
 	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 1000000001")
 	d.sh("echo mended >out/job; slipway publish out --base 1000000001 --key ci.key --state mended")
 }
 
-func TestKnownADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) {
+func TestADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) {
+	const recovered = "--base 1000000001 --state other"
 	d := newDisaster(t)
-	d.sh("mkdir out; echo old >out/old; slipway publish out --base 1; slipway publish --delete old --base 2; slipway revert 3")
-	d.awaitLatest(d.mirror, 4)
+	for i, step := range []string{"mkdir out; touch out/old out/older out/oldest; slipway publish out --base 1", "slipway publish --delete old --delete older --base 2", "slipway revert 3"} {
+		d.sh("%s", step)
+		d.awaitLatest(d.mirror, i+2)
+	}
 	d.loseDisk()
 	d.recover(true, "holds the content of version 4", "--mirror http://"+d.mirror)
 	d.origin.Nodes[0].Start()
-	rerun := d.sh("slipway publish --delete old --base 1000000001 --state other >&2 || echo refused")
-	testbug.Known(t, "recovery-forgets-which-jobs-were-reverted", unless(rerun, "refused"))
+	d.wantExit(2, "would undo the revert", "slipway publish --delete old "+recovered)
+	d.wantExit(2, "would undo the revert", "mkdir logs; touch logs/2.log; slipway publish logs --delete old "+recovered)
+	d.sh("mkdir next; touch next/new; slipway publish next --delete old " + recovered)
+	d.sh("slipway publish --delete older --allow-undo " + recovered)
+	d.sh("slipway revert $(slipway publish --delete oldest %[1]s); slipway publish --delete oldest --delete new --base 1000000005", recovered)
+}
+
+func TestAJobWhoseVersionNoServerHasUndoesNoRevertWhenItIsRunAgain(t *testing.T) {
+	const put = "put() { mkdir $1; echo $2 >$1/$3; slipway publish $1 --overwrite --state $1.state $4; }; "
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh(rerunScripts + put + "slipway grant publisher ci -o ci.key; named 1 1 job; plain job 2; put a bad SHA256SUMS; slipway revert --to 1")
+	d.sh("rm -r mirror") // so that it has only the newest
+	d.startMirror()
+	d.awaitLatest(d.mirror, 5)
+	d.loseDisk()
+	d.recover(true, "holds the content of version 5", "--mirror http://"+d.mirror)
+	d.origin.Nodes[0].Start()
+	d.sh("slipway grant resume ci")
+	d.wantExit(2, "would undo the revert", rerunScripts+"named 2 1000000001 job")
+	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 1000000001")
+	d.sh(put + "put b new SHA256SUMS; put c new other; put d mended job --allow-undo; put e later job")
 }
 
 func TestAJobFromBeforeARecoveryUndoesNoLaterRevert(t *testing.T) {
@@ -160,7 +183,7 @@ func TestARecoveryHoldsALargeRevertAgainstItsOwnJobAlone(t *testing.T) {
 	const flip = "flip() { mkdir $1; echo $2 >$1/status; slipway publish $1 --overwrite --state $1.state; }; "
 	const prune = "slipway publish --delete many --base %d --allow-mass-delete --state pruner-%[1]d"
 	d := newDisaster(t)
-	d.sh(flip + "flip a closed; flip b open; mkdir many; touch many/{1..101}; slipway publish many --prefix many --base 3")
+	d.sh(flip + "flip a closed; flip b open; mkdir many; touch $(seq -f many/%%g 101); slipway publish many --prefix many --base 3")
 	d.sh(prune+"; slipway backup saved", 4)
 	d.sh("slipway revert 5")
 	d.awaitLatest(d.mirror, 6)

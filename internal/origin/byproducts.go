@@ -11,7 +11,7 @@ import (
 
 var (
 	listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)(\.(txt|json|md5|sha\d*|asc|gpg|sig|sign))*$`)
-	aLog         = regexp.MustCompile(`(?i)(^|[^a-z])logs?[^a-z0-9]`)
+	aLog         = regexp.MustCompile(`(?i)(^|[^a-z])logs?([^a-z0-9]|$)`)
 	pipsPage     = regexp.MustCompile(`(^|/)simple/([^/]+/)?index\.(html|json)$`)
 	// otherIndex matches those of Helm, opkg, R and a flat apt repository.
 	otherIndex = regexp.MustCompile(`(^|/)(index\.yaml|Packages\.(manifest|filelist|stamps)|PACKAGES(\.gz|\.rds)?|Contents-[\w-]+(\.gz|\.xz)?)$`)
@@ -64,4 +64,9 @@ func (b *byProducts) isCondaFolder(ctx context.Context, folder string) (bool, er
 		}
 	}
 	return false, nil
+}
+
+// mayBeByProduct goes by a name alone.
+func mayBeByProduct(file string) bool {
+	return filename.IsRewritten(file) || pipsPage.MatchString(file) || otherIndex.MatchString(file) || listOfHashes.MatchString(file)
 }

@@ -1,8 +1,10 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/checkpoint"
@@ -15,6 +17,7 @@ import (
 
 // A recovery may take a job from mirrors, which don't say whose it was. Unless a lasting
 // key's id tells, its rerun is then known by what it does: it puts back just what the revert took away.
+// Where that can't be told, the first change of a reverted path is refused.
 
 // unloggedReverts are [state.State.UnloggedReverts] as of a count of reverted paths.
 type unloggedReverts struct {
@@ -22,6 +25,8 @@ type unloggedReverts struct {
 	// versions made them, by [checkpoint.ShortHash] of a path.
 	versions map[uint64][]uint64
 	last     uint64
+	// keptAt is the latest [state.State.KeptAt] of those.
+	keptAt int64
 }
 
 func (p *publication) unloggedReverts() *unloggedReverts {
@@ -33,6 +38,7 @@ func (p *publication) unloggedReverts() *unloggedReverts {
 		reverts = &unloggedReverts{count: count, versions: map[uint64][]uint64{}}
 		for _, r := range s.UnloggedReverts() {
 			reverts.versions[r.Path], reverts.last = append(reverts.versions[r.Path], r.Version), max(reverts.last, r.Version)
+			reverts.keptAt = max(reverts.keptAt, s.KeptAt(r.Version))
 		}
 		p.leader.unloggedReverts.Store(reverts)
 		return reverts
@@ -45,7 +51,7 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 		return nil
 	}
 	reverts := p.unloggedReverts()
-	if _, retained := p.replica.root(reverts.last - 1); reverts.last == 0 || !retained {
+	if _, retained := p.replica.root(reverts.last - 1); reverts.last == 0 || (!retained && !state.InLateWindow(reverts.keptAt, time.Unix(p.now(), 0))) {
 		return nil
 	}
 	if err := p.takeDigest(ctx); err != nil {
@@ -55,32 +61,81 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 	if p.Name == "" && p.digest != "" {
 		known = p.findReverted()
 	}
-	nodes := commit.Retained(p.replica.store.Nodes())
-	for c, err := range manifest.Diff(ctx, nodes, before, after) {
+	var deletion error
+	mends := false // as the next version of a package does, which deletes the same old one
+	for c, err := range manifest.Diff(ctx, commit.Retained(p.replica.store.Nodes()), before, after) {
 		if err != nil {
 			return err
 		}
-		if c.New.Kind != manifest.File || filename.KindOf(c.Path) == filename.HashedIndex { // one deletion looks like any other
+		deletes := c.New.Kind == manifest.Absent
+		if c.New.Kind == manifest.Dir || (deletes && c.Old.Kind == manifest.Dir) || filename.KindOf(c.Path) == filename.HashedIndex {
 			continue
 		}
 		if p.wasUndone(ctx, known, c) {
 			return nil
 		}
-		for _, version := range slices.Concat(reverts.versions[checkpoint.ShortHash(c.Path)], reverts.versions[checkpoint.AnyPath]) {
-			if p.undoes(ctx, version, c) {
-				return commit.Refusal{Err: fail.As(fail.ErrUsage, "nothing was published: this would undo the revert of %q in version %d, and a recovery has lost whose change that was; "+
-					"if you mean that, give --allow-undo", c.Path, version)}
+		mends = mends || (p.shared == "" && c.Old.Kind == manifest.Absent && !aLog.MatchString(c.Path))
+		version := p.findUndone(ctx, reverts, c)
+		if version == 0 {
+			continue
+		}
+		refusal := commit.Refusal{Err: fail.As(fail.ErrUsage, "nothing was published: this would undo the revert of %q in version %d, and a recovery has lost whose change that was; "+
+			"if you mean that, give --allow-undo", c.Path, version)}
+		if !deletes {
+			return refusal
+		}
+		deletion = cmp.Or[error](deletion, refusal)
+	}
+	if mends {
+		return nil
+	}
+	return deletion
+}
+
+// findUndone returns a revert whose work a change may undo, or 0.
+func (p *publication) findUndone(ctx context.Context, reverts *unloggedReverts, c manifest.Change) uint64 {
+	for _, listed := range []uint64{checkpoint.ShortHash(c.Path), checkpoint.AnyPath} {
+		for _, version := range reverts.versions[listed] {
+			if p.undoes(ctx, version, listed != checkpoint.AnyPath, c) {
+				return version
 			}
 		}
 	}
-	return nil
+	return 0
 }
 
-// undoes reports whether a change gives its path an unlogged version's file that a version took away. It can't tell once that has expired.
-func (p *publication) undoes(ctx context.Context, version uint64, c manifest.Change) bool {
-	taken, _ := p.findRetained(ctx, version-1, c.Path)
-	left, _ := p.findRetained(ctx, version, c.Path)
-	return taken.Same(c.New) && !left.Same(c.New) && taken.Stamp <= view(p.replica, (*state.State).UnloggedUntil)
+// undoes reports whether a change may repeat an unlogged one that a version reverted. A large revert's paths aren't listed.
+func (p *publication) undoes(ctx context.Context, version uint64, listed bool, c manifest.Change) bool {
+	taken, known := p.findRetained(ctx, version-1, c.Path)
+	if !known {
+		keptAt := view(p.replica, func(s *state.State) int64 { return s.KeptAt(version) })
+		return listed && state.InLateWindow(keptAt, time.Unix(p.now(), 0)) && c.Old.Stamp <= keptAt && p.isFirstChange(ctx, version, c)
+	}
+	left, known := p.findRetained(ctx, version, c.Path)
+	if (known && left.Same(taken)) || !p.wasUnlogged(ctx, version, c.Path, taken) {
+		return false
+	}
+	if taken.Same(c.New) && c.New.Kind != manifest.Absent {
+		return true
+	}
+	mayBeRebuilt := p.shared != "" // in which case only its id would have told it from a mended file
+	return (listed || known) && (taken.Same(c.New) || mayBeRebuilt) && p.isFirstChange(ctx, version, c)
+}
+
+// wasUnlogged reports whether what a version took away from a path, which may be its absence, came before the log began again.
+func (p *publication) wasUnlogged(ctx context.Context, version uint64, path string, taken manifest.Entry) bool {
+	if taken.Kind != manifest.Absent {
+		return taken.Stamp <= view(p.replica, (*state.State).UnloggedUntil)
+	}
+	end := view(p.replica, (*state.State).UnloggedEnd)
+	then, _ := p.findRetained(ctx, end, path)
+	return version <= end || then.Kind == manifest.Absent
+}
+
+// isFirstChange reports whether a change finds its path as a version left it, as far as is known. None of an index counts, since all publishers need that.
+func (p *publication) isFirstChange(ctx context.Context, version uint64, c manifest.Change) bool {
+	left, known := p.findRetained(ctx, view(p.replica, func(s *state.State) uint64 { return s.RetainedFrom(version) }), c.Path)
+	return known && left.Same(c.Old) && !mayBeByProduct(c.Path)
 }
 
 // wasUndone reports whether a change may touch what has been reverted of an earlier request. A large revert's trees tell, if they are kept.

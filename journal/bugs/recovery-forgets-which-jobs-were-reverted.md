@@ -1,6 +1,6 @@
 # A recovery forgets which jobs were reverted
 
-State: fixed, unless no log or backup has the job and no server has its files
+State: fixed, as far as anything that survives can tell
 
 **Found by** a model that read the fix to jobs' ids.
 
@@ -26,4 +26,24 @@ A revert that came later [is known by its paths](recovery-forgets-a-jobs-revert-
 
 **Cost.** Another key that means to publish those bytes again needs `--allow-undo`. While such a version is retained, each of those publishes is compared with the head once more.
 
-**What remains.** If no server had the version before the revert, or it has expired, nothing has the bytes, and the rerun lands. So does a deletion, which looks like any new one. `TestKnownADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain` shows that.
+## Deletions, rebuilt files and lost versions
+
+Three reruns still landed. We had argued that a deletion "looks like any new one". But so does a new publish of the reverted bytes, which was refused already.
+
+| Rerun | Now refused if |
+|---|---|
+| It only deletes | The revert restored that file, and it is unchanged since. A publish that also adds a file, other than a log, passes: a package's mended version deletes the same old one. Without a recovery that would pass too. |
+| Under a job's key, with other paths and rebuilt bytes | It is the first change of a reverted path. Only its id could have told it from a mend. |
+| The version before the revert is on no server | It is the first change of a path that the checkpoint lists, within a week of the recovery. |
+
+To refuse every change of those paths had been rejected, since one reverted index would stop all its publishers. So indexes and lists of hashes don't count here, and one publish with `--allow-undo` frees a path for everybody.
+
+**Tests.** `TestADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain`, which was the expected failure, `TestAJobWhoseVersionNoServerHasUndoesNoRevertWhenItIsRunAgain`, and a rebuilt rerun in the test above. Each failed before.
+`TestARecoveryHoldsALargeRevertAgainstItsOwnJobAlone` turned out to make one file, not 101, since `sh` has no `{1..101}`. It passes with 101.
+
+**Cost.** In those cases a mend needs `--allow-undo` too. For that week, publishes with no `--id` or under a job's key are compared with the head once more.
+
+## What nothing can tell
+
+With no log, no backup and no version from before it, a revert of over 100 paths has left one value in the checkpoint, with no path. The rerun is then the same request to the same state as a new publish, so a guard would have to refuse every publish.
+The same holds for a job that changes only an index. The week is a choice: with no end, any path that was ever reverted would refuse its next change, years later. A backup avoids all three.

@@ -97,8 +97,8 @@ func (s *State) noteUnlogged(r Recover, logHead uint64) {
 	q.Unlogged = slices.Concat(q.Unlogged, without(r.Unmirrored.Unlogged, q.Unlogged), Unlogged{{logged + 1, s.Head().Version - 1}})
 }
 
-// UnloggedReverts returns those that may have undone an unlogged version, and of which the version before is retained.
-// They are unlogged themselves, or came in the week after a recovery that kept such versions or got them back.
+// UnloggedReverts returns those that may have undone an unlogged version. They are unlogged themselves, or came
+// in the week after a recovery that kept such versions or got them back, and the version before them is retained.
 func (s *State) UnloggedReverts() []checkpoint.Reverted {
 	if len(s.Requests.Unlogged) == 0 {
 		return nil
@@ -111,7 +111,7 @@ func (s *State) UnloggedReverts() []checkpoint.Reverted {
 			isInHistory := keys.Before(u.Last+1) >= u.First || returned
 			return r.Version > u.Last && isInHistory && InLateWindow(recovered, time.Unix(before.Stamp, 0))
 		}
-		return !retained || (!s.Requests.Unlogged.has(r.Version) && !slices.ContainsFunc(s.Requests.Unlogged, follows))
+		return !s.Requests.Unlogged.has(r.Version) && (!retained || !slices.ContainsFunc(s.Requests.Unlogged, follows))
 	})
 }
 
@@ -123,6 +123,19 @@ func (s *State) UnloggedUntil() int64 {
 		until = max(until, s.roots[min(next, len(s.roots)-1)].Stamp)
 	}
 	return until
+}
+
+// UnloggedEnd returns the first version that has all of the unlogged ones' changes.
+func (s *State) UnloggedEnd() uint64 {
+	return max(trust.Epoch(s.Head().Version)*trust.EpochSize+1, s.lastReturnLanded())
+}
+
+// KeptAt returns the stamp of the recovery that kept an unlogged version's changes, or 0.
+func (s *State) KeptAt(version uint64) int64 {
+	if recovery := s.checkpoint.Recovery(trust.Epoch(version) + 1); version < recovery.LacksFrom && s.Requests.Unlogged.has(version) {
+		return recovery.Stamp
+	}
+	return 0
 }
 
 func (s *State) lastReturnLanded() (version uint64) {

@@ -34,6 +34,14 @@ func (v *retainedVersions) Root(version uint64) (trust.SignedRoot, bool) {
 	return v.roots[i], true
 }
 
+// RetainedFrom returns the number of a version, or else of the first after it that is retained, or else the head's.
+func (v *retainedVersions) RetainedFrom(version uint64) uint64 {
+	if i, _ := v.findRoot(version); i < len(v.roots) {
+		return v.roots[i].Version
+	}
+	return v.Head().Version
+}
+
 func (v *retainedVersions) findRoot(version uint64) (int, bool) {
 	return slices.BinarySearchFunc(v.roots, version, func(r trust.SignedRoot, n uint64) int { return cmp.Compare(r.Version, n) })
 }
