@@ -1,10 +1,12 @@
 package origin_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -220,30 +222,52 @@ func TestKnownANodeJoinsPastADamagedHead(t *testing.T) {
 	})
 }
 
-// The addition must hold up no publish in any case.
-func TestKnownADamagedStageTakesAdditionsOnceANodeHasJoined(t *testing.T) {
+func TestADamagedStageTakesAdditionsOnceNodesHaveJoined(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
-		client, lost := c.Client(c.AdminKey), noise(1, 1000)
+		lost, want := noise(1, 1000), files{"f": "one", "a/kept": "kept", "later": "later"}
 		c.Publish(files{"f": "one"})
-		stageFiles(t, client, "damaged", files{"a/lost": lost})
-		rot(t, c.Nodes[0], lost)
-		added := c.AddMember()
+		stageFiles(t, c.Client(c.AdminKey), "damaged", files{"a/lost": lost, "a/kept": "kept"})
+		stageFiles(t, c.Client(c.AdminKey), "damaged", files{"later": "later"})
+		first := c.Nodes[0]
+		rot(t, first, lost)
+		added := []*testcluster.Node{c.AddMember(), c.AddMember()}
 		time.Sleep(time.Minute)
-		failed := make(chan error)
-		go func() {
-			_, err := change{Request: request{Stage: "damaged"}, Files: files{"b/more": "more"}}.Send(t.Context(), client)
-			failed <- err
-		}()
-		for i := range 5 {
-			time.Sleep(time.Second)
-			began, want := time.Now(), files{"f": fmt.Sprint(i)}
-			version := c.Publish(want)
-			if took := time.Since(began); took > time.Second {
-				t.Errorf("a publish took %v", took)
+		add := func(ctx context.Context) (time.Duration, error) {
+			path, began := fmt.Sprint("b/", len(want)), time.Now()
+			content := noise(byte(len(want)), 100_000)
+			_, err := change{Request: request{Stage: "damaged"}, Files: files{path: content}}.Send(ctx, c.Client(c.AdminKey))
+			if err == nil {
+				want[path] = content
 			}
-			wantFiles(t, added, version, want)
+			return time.Since(began), err
 		}
-		testbug.Known(t, "stage-with-a-hole-takes-no-additions-once-nodes-join", <-failed)
+		testrepo.Must(add(t.Context()))
+		first.Stop() // so that a node which has joined must lead, and have all that was added
+		testrepo.Must(add(t.Context()))
+		for i, n := range added {
+			n.DelayFrom(added[1-i], 100*time.Millisecond)
+		}
+		testrepo.Must(add(t.Context()))
+		for _, early := range []time.Duration{75, 150} { // both stop with an entry that isn't known to be committed
+			ctx, cancel := context.WithTimeout(t.Context(), testrepo.Must(add(t.Context()))-early*time.Millisecond)
+			_, _ = add(ctx) // the next sends the same
+			cancel()
+			var stopping sync.WaitGroup
+			for _, n := range added {
+				stopping.Go(n.Stop)
+			}
+			stopping.Wait()
+			for _, n := range added {
+				n.Start()
+			}
+			time.Sleep(20 * time.Second)
+			testrepo.Must(add(t.Context()))
+		}
+		client := c.Client(c.AdminKey)
+		removed := testrepo.Must(takeOut("damaged", "a/lost").Send(t.Context(), client))
+		landed, err := landStage(t, client, *removed.Staged)
+		check(t, err)
+		wantFiles(t, added[0], landed.Version, want)
 	})
 }
 

@@ -146,6 +146,8 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 		err = r.fetchTree(ctx, tree, pool)
 		if err == nil && r.store.Stats().Damaged > 0 {
 			err = r.repairTree(ctx, tree, pool)
+		} else if command.Staging != nil && replication.Refusals(err) > 0 {
+			err = r.fetcher.TakeWithHole(ctx, tree, command.Staging.From, pool, err)
 		}
 		if replication.Refusals(err) == len(peers) {
 			return fmt.Errorf("%w: %w", consensus.ErrLost, err)

@@ -18,6 +18,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
@@ -345,5 +346,9 @@ func (g *stageGroup) store(ctx context.Context, tree object.ID) (release func(),
 		return g.leader.uploads.replicator.NewForwarder(g.leader.ctx, ctx, g.job).SendTree(ctx, tree, g.unsent, g.head.Takedowns.Serial)
 	})
 	release, err := g.replica.stageRefs.Keep(tree)
+	if errors.As(err, new(*store.MissingError)) && g.replica.fetcher.TakeWithHole(ctx, tree, object.ID{}, g.replica.peers.Pool, err) == nil {
+		release()
+		release, err = g.replica.stageRefs.Keep(tree)
+	}
 	return release, cmp.Or(err, sending.Wait())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/lease"
+	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store/refs"
@@ -17,7 +18,7 @@ import (
 
 const (
 	// stagingJob begins the names, in the lease table, of the jobs that store a stage's tree. No upload's name has a space.
-	stagingJob = "stage "
+	stagingJob = replication.StagingJob
 	// replacedFor is how long a follower may still be sent the entry of a stage's tree that has been
 	// replaced. That happens at each group, and one that lags by more gets a snapshot.
 	replacedFor = 10 * time.Second
@@ -137,6 +138,9 @@ func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint
 	}
 	for _, tree := range trees {
 		err := r.fetchNamed(ctx, tree, committed)
+		if replication.Refusals(err) > 0 && until > 0 {
+			err = r.fetcher.TakeWithHole(ctx, tree, object.ID{}, r.peers.Pool, err)
+		}
 		if err == nil {
 			err = r.stageRefs.KeepUntil(until, tree)
 		}

@@ -33,7 +33,7 @@ But a leader with a damaged object proposes nothing until a quorum holds the tre
 By reading, a start also stopped checking the stages at the first that was beyond repair. It now checks each.
 
 `TestNodesJoinPastADamagedStage` replaces the expected failure, and was seen to fail without the fix. It goes on to restart a new node beside a dead one, and to land both stages.
-`TestKnownADamagedStageTakesAdditionsOnceANodeHasJoined` checks the fear, and shows [what the fix costs](stage-with-a-hole-takes-no-additions-once-nodes-join.md).
+That such a stage took no additions [was fixed later](stage-with-a-hole-takes-no-additions-once-nodes-join.md).
 
 **The head remains.** A node with a hole there could acknowledge no later version that keeps the file. So it would stop all publishing whenever a majority needed it, where now only the joining waits.
 `TestKnownANodeJoinsPastADamagedHead` shows it.

@@ -1,6 +1,6 @@
-# A stage with a lost object takes no additions once nodes have joined
+# A stage with a lost object took no additions once nodes had joined
 
-State: open
+State: fixed
 
 **Found by** a model that read [the fix that lets those nodes join](lost-object-keeps-new-nodes-out.md#in-090).
 
@@ -9,13 +9,11 @@ Publishes and other stages go on. Staging the file again ends it, and so does dr
 
 **Cause.** A node with rot keeps its seals above the object. One that has joined has none, so each new tree of the stage needs the object. It takes a hole only once the entry is committed, and a majority now needs it before.
 
-**Fix.** None. Two were worked out on paper, and neither was built:
+**Fix.** Once the others have refused an object of a stage's next tree, a node fetches just what that tree adds to a committed one, and keeps it with the old hole (`replication/holes.go`). It acknowledges only when the new revision is whole.
+The leader, the prefetch, the entry's fetch and a start's check of its log each call that one function. Without the last, two nodes that restart with such an entry never count again.
 
-| Design | What stands in the way |
-|---|---|
-| Take an uncommitted tree that lacks only what the stage lacked already, and what the leader refuses | The leader, the prefetch, the entry's fetch and a start's check of its log would each need that rule. Without the last, a start would take an acknowledged entry for one that can never commit. |
-| Give the lost object a damaged entry in the index, so that the node is as one with rot | A lost pack must never come to look like rot, since [a start waits less for that](restart-stalls-past-a-lost-object.md#in-090). It doesn't help for a lost manifest node. It would also let nodes join past a damaged head. |
+**Not built.** To give the lost object a damaged entry in the index would make a lost pack look like rot, for which [a start waits less](restart-stalls-past-a-lost-object.md#in-090). To leave the file out of the next tree would free its sound chunks, which a backup could still complete.
 
-The earlier fix stays, since its bug was worse: for as long as such a stage was open, no node could join or come back on a new disk.
+**Test.** `TestADamagedStageTakesAdditionsOnceNodesHaveJoined` replaces the expected failure, and fails with any of the four calls left out. Its first three forms, which stopped the nodes just after an addition, never reached the last. [The case](../experiments/cases-0.9/stage-with-a-hole-takes-no-additions-once-nodes-join) passes.
 
-**Test.** `TestKnownADamagedStageTakesAdditionsOnceANodeHasJoined`; [the case](../experiments/cases-0.9/stage-with-a-hole-takes-no-additions-once-nodes-join).
+**Cost.** Each addition to such a stage first asks for the lost object, which takes some tenths of a second. Sound stages never reach this code.
