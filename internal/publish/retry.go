@@ -47,7 +47,14 @@ func (p *Publisher) checkRetry(ctx context.Context, ticket control.Ticket, d *dr
 		if !sameTerms {
 			why = "it excluded other paths, or " + why
 		}
-		return fmt.Errorf("nothing was published: an interrupted run had already published these changes, as version %d, and %s; %s", earlier.Version, why, publishAnew)
+		made := earlier.Target()
+		if landed := earlier.FromStage; landed != nil {
+			made += " from stage " + landed.String()
+			if p.Request.FromStage.Revision == 0 {
+				why = "the stage has grown since, or " + why
+			}
+		}
+		return fmt.Errorf("nothing was published: an interrupted run had already published these changes, as %s, and %s; %s", made, why, publishAnew)
 	}
 	p.Logger.Warn("an interrupted run had already published these changes", "version", earlier.Version)
 	return nil
@@ -116,6 +123,13 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 	idle := !earlier.Made && !p.reversal.Since
 	if idle { // it made no version, so only the one that it named shows which paths matter
 		version = p.reversal.Version
+	}
+	oldest := version
+	if !p.reversal.Since {
+		oldest = max(1, p.Reader.Chain().Latest().Before(version))
+	}
+	if p.Reader.OriginExpired(ctx, oldest) {
+		return false, fail.ErrExpired
 	}
 	reverted, err := p.Reader.At(ctx, version)
 	if err != nil {

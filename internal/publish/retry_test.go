@@ -316,6 +316,48 @@ func TestARevertThatChangedNothingIsRetriedLikeAnyOther(t *testing.T) {
 	}
 }
 
+func TestARevertsLateRetryWaitsForNoSilentServer(t *testing.T) {
+	const retention = time.Minute
+	testcluster.Simulate(t, testcluster.Options{Retention: retention}, func(t *testing.T, c *testcluster.Cluster) {
+		silent := testcluster.Network.Listen()
+		defer silent.Close()
+		repo := c.Repo
+		repo.Origins = append([]string{silent.Addr().String()}, repo.Origins...)
+		u := (&rig{repo, c.Client(c.AdminKey)}).user(t)
+		c.Publish(map[string]string{"a": "1"})
+		bad := c.Publish(map[string]string{"a": "2"})
+		_, err := u.revert(bad, failing(loseReply))
+		wantUnknown(t, err)
+		c.Publish(map[string]string{"b": "1"})
+		time.Sleep(5 * retention)
+
+		began := time.Now()
+		if got, err := u.revert(bad); err != nil || got.Version != bad+1 || time.Since(began) > time.Second {
+			t.Errorf("got version %d, %v, after %v", got.Version, err, time.Since(began))
+		}
+	})
+}
+
+func TestALandingsRetrySaysThatItsStageHasGrown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, builder := r.user(t), r.user(t)
+	stage := func(file string) {
+		_, err := builder.tar(makeTar(t, file), toStage("s"))
+		check(t, err)
+	}
+	land := func(options ...option) error {
+		_, err := u.tar(makeTar(t, "index="), append(options, landingStage("s"))...)
+		return err
+	}
+	stage("a=")
+	wantUnknown(t, land(failing(loseReply)))
+	stage("b=")
+	if err := land(); err == nil || !strings.Contains(err.Error(), "as version 1 from stage s@1, and the stage has grown since") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestASyncThatExcludesLessIsNotTakenForARetry(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)

@@ -381,6 +381,18 @@ func (r *Reader) FirstHolder(ctx context.Context, version uint64, urls []string)
 	return "", hedge.Refused(ctx, replies)
 }
 
+// OriginExpired reports whether the first origin node to answer has let a version go. [Reader.At] would also hear out each silent server, in case it has kept it.
+func (r *Reader) OriginExpired(ctx context.Context, version uint64) bool {
+	expired, _, _ := hedge.First(ctx, [][]*wire.Client{r.known().Origins}, func(ctx context.Context, c *wire.Client) (bool, error) {
+		_, err := c.Root(ctx, version)
+		if errors.Is(err, fail.ErrExpired) {
+			return true, nil
+		}
+		return false, err
+	})
+	return expired
+}
+
 // SeemsYoung reports whether a version that this client has seen is, by its stamp, far from expiring.
 func (r *Reader) SeemsYoung(version uint64) bool {
 	root, err := r.floor.saved(version)

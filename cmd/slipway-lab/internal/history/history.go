@@ -123,16 +123,13 @@ type Publish struct {
 	Error   string  `json:"error,omitempty"`
 	// KilledLate says that it was killed after it had printed its version.
 	KilledLate bool `json:"killed_late,omitempty"`
+	// Outlived says that it failed, and named the Version of an interrupted run, which no longer stands. That counts as [OK].
+	Outlived bool `json:"outlived,omitempty"`
 }
 
 // Decided reports whether the attempt got a verdict, so that no retry follows.
 func (p Publish) Decided() bool {
-	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted || p.Outcome == Refused || p.Outlived()
-}
-
-// Outlived reports whether a revert was told that an interrupted run had made it, and that this no longer stands.
-func (p Publish) Outlived() bool {
-	return p.Revert != 0 && p.Outcome == Other && strings.Contains(p.Error, "an interrupted run had already published these changes")
+	return p.Outcome == OK || p.Outcome == Conflict || p.Outcome == Expired || p.Outcome == Preempted || p.Outcome == Refused
 }
 
 // TakenForOwnRevert reports whether a revert was refused for naming the one that an interrupted run made.

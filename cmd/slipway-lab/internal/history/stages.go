@@ -25,6 +25,7 @@ type StageAct struct {
 	Revision uint64    `json:"revision,omitempty"`
 	Outcome  Outcome   `json:"outcome"`
 	Error    string    `json:"error,omitempty"`
+	Outlived bool      `json:"outlived,omitempty"` // as for a [Publish]
 }
 
 // Probe is a public request for a staged file by its hash, which a server answered.

@@ -97,20 +97,20 @@ func TestJudge(t *testing.T) {
 	takeForRerun := func(s *story, when float64, tag, path string) {
 		s.publish(at(when, when+0.05), tag, history.Other, 0, nil, files{path: ""}).Error = "this key published these very changes"
 	}
-	refuseRevert := func(s *story, tag string, version uint64, why string) {
-		p := s.publish(at(3.5, 3.6), tag, history.Other, 0, nil, nil)
-		p.Revert, p.Error = version, why
-	}
 	outliveRevert := func(s *story, first history.Outcome, later files) {
 		revertDeletion(s)
 		s.Publishes[len(s.Publishes)-1].Outcome = first
 		s.publish(at(3.3, 3.4), "lab/5.1", ok, 5, nil, later).Base = 4
 		s.land("lab/5.1")
-		refuseRevert(s, "lab/4.2", 3, "an interrupted run had already published these changes")
+		p := s.publish(at(3.5, 3.6), "lab/4.2", ok, 4, nil, nil)
+		p.Revert, p.Outlived = 3, true
 	}
 	nameOwnRevert := func(s *story) *history.Publish {
 		revertDeletion(s)
-		refuseRevert(s, "lab/5.1", 4, "is itself the revert that an interrupted run made")
+		s.Publishes[len(s.Publishes)-1].Client = "reverter"
+		p := s.publish(at(3.5, 3.6), "lab/5.1", history.Other, 0, nil, nil)
+		p.Client = "reverter"
+		p.Revert, p.Error = 4, "is itself the revert that an interrupted run made"
 		return &s.Publishes[len(s.Publishes)-2]
 	}
 	tests := []forgery{

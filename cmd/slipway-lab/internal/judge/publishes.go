@@ -41,6 +41,9 @@ func (t *trial) checkPublishes() {
 		switch p.Outcome {
 		case history.OK:
 			acked = max(acked, p.Version)
+			if p.Outlived && !t.isOutlived(p, landed[p.Change]) {
+				t.fail(p.End, ClearErrors, "%s was refused, though its change stands: %s", p.Tag, p.Error)
+			}
 			if made := landed[p.Change]; made != nil && made.Version <= p.Version && !t.versions.beyond(p.Version) {
 				continue
 			}

@@ -3,6 +3,7 @@ package judge
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/history"
 )
@@ -11,7 +12,7 @@ import (
 
 // mayBeRerun reports whether an attempt was rightly refused. Its change has made the version own, if any.
 func (t *trial) mayBeRerun(p *history.Publish, own *version) bool {
-	return t.repeatsReverted(p, own) || t.revertIsOutlived(p, own) || t.revertsInterrupted(p)
+	return t.repeatsReverted(p, own) || t.revertsInterrupted(p)
 }
 
 // repeatsReverted reports whether an attempt was rightly taken for a rerun: another change had asked for just the same,
@@ -29,12 +30,31 @@ func (t *trial) repeatsReverted(p *history.Publish, own *version) bool {
 	})
 }
 
-// revertIsOutlived reports whether an attempt retries a revert, one of whose paths has the reverted content again.
-func (t *trial) revertIsOutlived(p *history.Publish, own *version) bool {
-	first := t.firstTry(p)
-	if !p.Outlived() || first == p {
+// isOutlived reports whether an attempt retries a change that no longer stands.
+func (t *trial) isOutlived(p *history.Publish, own *version) bool {
+	switch first := t.firstTry(p); {
+	case first == p:
 		return false
+	case p.Revert != 0:
+		return t.revertedIsBack(p, first, own)
 	}
+	return t.stageGrewSince(p, own) || t.overwritten(p.New, p.End)
+}
+
+// overwritten reports whether a publish that began by a time has changed one of the files, once a version had it.
+func (t *trial) overwritten(files history.Files, by time.Duration) bool {
+	return slices.ContainsFunc(t.versions.list[1:], func(v *version) bool {
+		for path, digest := range files {
+			if t.versions.get(v.Version - 1).files[path] == digest && v.files[path] != digest {
+				return v.madeBy != nil && v.madeBy.Start <= by
+			}
+		}
+		return false
+	})
+}
+
+// revertedIsBack reports whether one of a revert's paths has had the reverted content again since its first try.
+func (t *trial) revertedIsBack(p, first *history.Publish, own *version) bool {
 	reverted, restored := t.versions.change(p)
 	for _, v := range t.versions.list[1:] {
 		since := v.Version > p.Revert && (own == nil || v.Version > own.Version)
@@ -57,7 +77,7 @@ func (t *trial) revertsInterrupted(p *history.Publish) bool {
 		return false
 	}
 	by := named.madeBy
-	return by.Revert != 0 && by.Client == p.Client && (by.Outcome != history.OK || by.KilledLate)
+	return by.Revert != 0 && by.Client != "" && by.Client == p.Client && (by.Outcome != history.OK || by.KilledLate)
 }
 
 // stageGrewSince reports whether an attempt repeats a landing of a whole stage, names the version own that this made,

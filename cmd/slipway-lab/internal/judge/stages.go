@@ -110,6 +110,8 @@ func (t *trial) checkStages() {
 			}
 		case act.Outcome != history.OK:
 			t.fail(act.End, ClearErrors, "%s of stage %s ended with %s: %s", act.Verb, act.Stage, act.Outcome, act.Error)
+		case act.Outlived && !t.overwritten(act.Files, act.End):
+			t.fail(act.End, ClearErrors, "an addition to %s was refused, though it stands: %s", act.Stage, act.Error)
 		case act.Verb == history.Add:
 			t.checkRevision(act)
 		}

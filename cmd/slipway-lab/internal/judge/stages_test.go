@@ -78,7 +78,23 @@ func repeatLanding(s *story) *history.Publish {
 
 func TestRepeatedLanding(t *testing.T) {
 	grow := func(s *story, when float64) { s.stage(when, history.Add, 4, files{"w": "w1"}) }
+	withoutID := func(s *story) {
+		p := repeatLanding(s)
+		p.Outcome, p.Outlived = history.OK, true
+		s.Publishes = s.Publishes[:len(s.Publishes)-1]
+	}
+	revert := func(s *story, when float64, version, as uint64) {
+		s.publish(at(when, when+0.1), "lab/6.1", history.OK, as, nil, nil).Revert = version
+		s.land("lab/6.1")
+	}
+	slowAddition := func(s *story) { s.StageActs[0].End, s.StageActs[0].Outlived = at(0, 6).End, true }
 	judgeEach(t, staged, []forgery{
+		{"with no id, the stage has grown", "", func(s *story) { withoutID(s); grow(s, 5.5) }},
+		{"with no id, it was reverted", "", func(s *story) { withoutID(s); revert(s, 5.5, 5, 6) }},
+		{"with no id, it is reverted afterwards", judge.ClearErrors, func(s *story) { withoutID(s); revert(s, 6.5, 5, 6) }},
+		{"with no id, it stands", judge.ClearErrors, withoutID},
+		{"an addition has landed and was reverted", "", func(s *story) { slowAddition(s); revert(s, 5.5, 4, 5) }},
+		{"it has only landed", judge.ClearErrors, slowAddition},
 		{"the stage has grown", "", func(s *story) { repeatLanding(s); grow(s, 5.5) }},
 		{"it hasn't", judge.ClearErrors, func(s *story) { repeatLanding(s) }},
 		{"it grows afterwards", judge.ClearErrors, func(s *story) { repeatLanding(s); grow(s, 6.5) }},

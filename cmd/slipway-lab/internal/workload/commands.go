@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/harborline/slipway/cmd/slipway-lab/internal/cluster"
@@ -29,6 +30,20 @@ func commandOutcome(ctx context.Context, err error) (history.Outcome, string) {
 		return history.Killed, ""
 	}
 	return history.Other, err.Error()
+}
+
+var outlivedRun = regexp.MustCompile(`an interrupted run had already published these changes, as (?:version (\d+))?(?: from )?(?:stage [^@]+@(\d+))?,`)
+
+// An earlierRun has what it made: a version, a stage's revision, or a version from one.
+type earlierRun struct{ version, revision uint64 }
+
+// outlived reads the refusal of a retry whose first run has landed, and no longer stands.
+func outlived(refusal string) (_ earlierRun, found bool) {
+	m := outlivedRun.FindStringSubmatch(refusal)
+	if m == nil {
+		return earlierRun{}, false
+	}
+	return earlierRun{number(m[1]), number(m[2])}, true
 }
 
 func (a *actor) inFolder(name string) string { return path.Join(a.Recorder.Folder, name) }

@@ -79,6 +79,12 @@ func (a *actor) attempt(ctx context.Context, p history.Publish, kill bool, stdin
 	if p.Stage != "" {
 		readLanding(&p, output)
 	}
+	if earlier, found := outlived(p.Error); found {
+		p.Outcome, p.Outlived, p.Version = history.OK, true, earlier.version
+		if p.WholeStage {
+			p.Revision = earlier.revision
+		}
+	}
 	if p.Version != 0 && p.Outcome == history.Killed {
 		p.Outcome = history.OK
 		p.Error = ""

@@ -75,7 +75,7 @@ func (a *actor) onStage(ctx context.Context, act history.StageAct, args ...strin
 }
 
 func (v verdict) of(act history.StageAct) history.StageAct {
-	act.Span, act.Outcome, act.Error = v.span, v.outcome, v.failure
+	act.Span, act.Outcome, act.Error, act.Outlived = v.span, v.outcome, v.failure, v.outlived
 	return act
 }
 

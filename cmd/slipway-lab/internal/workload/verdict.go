@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,10 +11,11 @@ import (
 
 // A verdict is how a command that makes no version ended.
 type verdict struct {
-	span    history.Span // of all its runs
-	outcome history.Outcome
-	output  string
-	failure string
+	span     history.Span // of all its runs
+	outcome  history.Outcome
+	output   string
+	failure  string
+	outlived bool
 }
 
 // decided reports whether running the command again would change nothing.
@@ -46,6 +48,9 @@ func (a *actor) persist(ctx context.Context, stdin []byte, args ...string) verdi
 		v := a.try(run, stdin, args...)
 		if a.needsID(ctx, v.failure) {
 			args = slices.Concat(args, []string{"--id", a.newChange()})
+		}
+		if earlier, found := outlived(v.failure); found {
+			v.outcome, v.outlived, v.output = history.OK, true, fmt.Sprint(earlier.revision)
 		}
 		if v.outcome == history.Killed && number(v.output) != 0 {
 			v.outcome = history.OK
