@@ -2,7 +2,9 @@ package publish
 
 import (
 	"archive/tar"
+	"bufio"
 	"bytes"
+	"encoding/binary"
 	"io"
 	"slices"
 	"sync"
@@ -45,6 +47,8 @@ const (
 	zipMagic = "PK\x03\x04"
 	arMagic  = "!<arch>\n"
 	rpmMagic = "\xed\xab\xee\xdb"
+	// lzmaMagic is too common to go by alone.
+	lzmaMagic = "\x5d\x00\x00"
 )
 
 var streamFormats = []streamFormat{
@@ -53,6 +57,27 @@ var streamFormats = []streamFormat{
 	{decompress.ZstdMagic, smallArchive, (*decoders).zstd},
 	{decompress.XzMagic, tinyArchive, (*decoders).xz},
 	{decompress.Bzip2Magic, tinyArchive, (*decoders).bzip2},
+	{lzmaMagic, tinyArchive, (*decoders).lzma},
+}
+
+// index returns where the next stream may begin, or -1.
+func (f streamFormat) index(text []byte) int {
+	for from := 0; ; {
+		at := bytes.Index(text[from:], []byte(f.magic))
+		if at < 0 {
+			return -1
+		}
+		if f.magic != lzmaMagic || isLzma(text[from+at:]) {
+			return from + at
+		}
+		from += at + 1
+	}
+}
+
+// isLzma takes the header that xz and rpm write for xz's forerunner: the usual settings, a dictionary's size, and no length.
+func isLzma(start []byte) bool {
+	const lengthAt = 5
+	return bytes.HasPrefix(start, []byte(lzmaMagic)) && len(start) >= lzma.HeaderLen && bytes.Count(start[lengthAt:lzma.HeaderLen], []byte{0xff}) == lzma.HeaderLen-lengthAt
 }
 
 // archiveMagics have the offsets at which an ar archive such as a .deb, an RPM, a cpio archive, a tar and a zip say what
@@ -69,7 +94,7 @@ func isArchive(head []byte) bool {
 			return true
 		}
 	}
-	return isOldTar(head)
+	return isOldTar(head) || isLzma(head)
 }
 
 // isOldTar goes by the checksum, since a v7 tar has no magic number.
@@ -85,9 +110,9 @@ func isOldTar(head []byte) bool {
 	return err == nil
 }
 
-// hasSlowStream reports whether some bytes may have one in xz or bzip2.
+// hasSlowStream reports whether some bytes may have one in xz, lzma or bzip2.
 func hasSlowStream(text []byte) bool {
-	return bytes.Contains(text, []byte(decompress.XzMagic)) || bytes.Contains(text, []byte(decompress.Bzip2Magic))
+	return bytes.Contains(text, []byte(decompress.XzMagic)) || bytes.Contains(text, []byte(decompress.Bzip2Magic)) || streamFormat{magic: lzmaMagic}.index(text) >= 0
 }
 
 func isFast(c decompress.Codec) bool { return c.Name == "gzip" || c.Name == "zstd" }
@@ -117,7 +142,7 @@ func (s *archiveSearch) find(text []byte, depth int) string {
 	}
 	for _, format := range streamFormats {
 		for rest := text; s.size <= format.limit && s.budget > 0; rest = rest[1:] {
-			at := bytes.Index(rest, []byte(format.magic))
+			at := format.index(rest)
 			if at < 0 {
 				break
 			}
@@ -198,6 +223,17 @@ func (*decoders) xz(plain, packed []byte) int {
 		return 0
 	}
 	return fill(plain, block)
+}
+
+// lzma asks for no larger a dictionary than it can fill.
+func (*decoders) lzma(plain, packed []byte) int {
+	header := slices.Clone(packed[:lzma.HeaderLen])
+	binary.LittleEndian.PutUint32(header[1:], uint32(len(plain)))
+	stream, err := lzma.NewReader(bufio.NewReader(io.MultiReader(bytes.NewReader(header), skipping(lzma.HeaderLen, packed))))
+	if err != nil {
+		return 0
+	}
+	return fill(plain, stream)
 }
 
 func (*decoders) bzip2(plain, packed []byte) int {

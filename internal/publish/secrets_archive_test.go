@@ -159,9 +159,10 @@ func TestAPackageThatListsAKeysFileIsSearchedThroughout(t *testing.T) {
 	u.write("p/opt/a", testrepo.Binary(1, 400<<10))
 	u.write("a.spec", "Name: a\nVersion: 1\nRelease: 1\nSummary: s\nLicense: MIT\nBuildArch: noarch\n%description\nd\n%install\ncp -r %{_topdir}/p/opt %{buildroot}\n%files\n/opt\n")
 	for name, script := range map[string]string{
-		"a_1_all.deb":        "(cd p; md5sum opt/* >DEBIAN/md5sums); chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
-		"unlisted_1_all.deb": "rm -f p/DEBIAN/md5sums; chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
-		"a-1-1.noarch.rpm":   `rpmbuild -bb --quiet -D "_topdir $PWD" -D '_binary_payload w1.xzdio' -D '__os_install_post %{nil}' a.spec >&2; cat RPMS/noarch/*`,
+		"a_1_all.deb":         "(cd p; md5sum opt/* >DEBIAN/md5sums); chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
+		"unlisted_1_all.deb":  "rm -f p/DEBIAN/md5sums; chmod -R a+rX p; dpkg-deb -Zxz -z1 -b p a.deb >&2; cat a.deb",
+		"a-1-1.noarch.rpm":    `rpmbuild -bb --quiet -D "_topdir $PWD" -D '_binary_payload w1.xzdio' -D '__os_install_post %{nil}' a.spec >&2; cat RPMS/noarch/*`,
+		"lzma-1-1.noarch.rpm": `rpmbuild -bb --quiet -D "_topdir $PWD" -D '_binary_payload w1.lzdio' -D '__os_install_post %{nil}' a.spec >&2; cat RPMS/noarch/*`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			for content, want := range map[string]error{repeatedKey(t): fail.ErrUsage, "harmless": nil} {
@@ -200,6 +201,7 @@ func TestAFolderOfKeysIsRefusedWhateverPackedIt(t *testing.T) {
 	u.write("conf/root.key", repeatedKey(t))
 	for _, script := range []string{
 		"tar -cz conf", "tar -cj conf", "tar -cJ conf", "tar -c --zstd conf", "tar -c conf | xz -9 -T2", "tar -c conf | xz --x86 --lzma2",
+		"tar -c conf | xz -9 --format=lzma",
 		"tar -c conf | zstd --long=31", "tar -c conf | pzstd", "zip -r - conf", "bsdtar -cf - --format=zip conf", "bsdtar -czf - --format=cpio conf",
 	} {
 		t.Run(script, func(t *testing.T) {

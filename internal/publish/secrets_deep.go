@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
+	"github.com/ulikunitz/xz/lzma"
 
 	"github.com/harborline/slipway/internal/base/decompress"
 	"github.com/harborline/slipway/internal/format/delta/xz"
@@ -27,6 +28,8 @@ const (
 	streamStart = 30
 	// largeDictionary is where a decoder needs one of largeSearches.
 	largeDictionary = 16 << 20
+	// maxLzmaDictionary is that of xz -9.
+	maxLzmaDictionary = 64 << 20
 	// maxZstdWindow is that of zstd --long=31, or what a 32-bit machine has room for.
 	maxZstdWindow = min(2<<30, math.MaxInt/8+1)
 )
@@ -129,7 +132,7 @@ func skipToStream(in *bufio.Reader) bool {
 		text, _ := in.Peek(in.Buffered())
 		first := len(text)
 		for _, format := range streamFormats {
-			if at := bytes.Index(text[:min(first+len(format.magic), len(text))], []byte(format.magic)); at >= 0 {
+			if at := format.index(text[:min(first+streamStart, len(text))]); at >= 0 {
 				first = min(first, at)
 			}
 		}
@@ -178,6 +181,9 @@ func (s *deepSearch) open(in *bufio.Reader, level int) (_ io.Reader, err error) 
 		return xz.NewUncheckedReader(in, s.reserve), nil
 	case compressed:
 		return c.Open(in)
+	case isLzma(start):
+		_ = s.reserve(int(min(binary.LittleEndian.Uint32(start[1:]), maxLzmaDictionary))) // which can't fail
+		return lzma.ReaderConfig{DictCap: maxLzmaDictionary}.NewReader(in)
 	}
 	size, deflated := zipHeader(start)
 	if !deflated {
