@@ -131,3 +131,13 @@ func (s *State) RevertedJobs(by credential.Identity, name string) (all []Reverte
 	}
 	return all
 }
+
+// RevertedNamed returns the reverted versions of the other requests that had names. Before [Version9], jobs' were among them.
+func (s *State) RevertedNamed() (all []Reverted) {
+	for _, r := range s.Requests.Decisions {
+		if r.Job == "" && r.Name != "" && r.Staged == nil && len(r.Reverted) > 0 {
+			all = append(all, Reverted{Version: r.madeVersion(), Folders: r.Reverted})
+		}
+	}
+	return all
+}
