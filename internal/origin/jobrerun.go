@@ -120,7 +120,10 @@ func (p *publication) revertedOldJobs() []state.Reverted {
 	if len(found) > 0 {
 		current := p.replica.record()
 		defer p.replica.holdRecord(current)()
-		for made := range record.VersionsFrom(p.leader.ctx, p.replica.store, current, slices.Min(slices.Collect(maps.Keys(found)))) { // damage must not stop every job
+		for made, err := range record.VersionsFrom(p.leader.ctx, p.replica.store, current, slices.Min(slices.Collect(maps.Keys(found)))) {
+			if err != nil { // damage must not stop every job
+				break
+			}
 			if _, wanted := found[made.Version]; wanted {
 				found[made.Version] = jobID{credential.MakerName(made.By), made.ID}
 			}
