@@ -1,6 +1,6 @@
 # A lost disk's key erased a file after a recovery
 
-State: fixed, but for names, which the retired key can use up for a week; no fix keeps the promise that a name has one meaning
+State: partly fixed (for a week the retired key can still use up names; the fix that was built gave true tags a second meaning)
 
 **Found by** a model that tested the faults that the journal and manual record.
 
@@ -43,3 +43,25 @@ Whether the origin or a thief signed it, some reader may now hold that tag's ver
 | `rotate` frees the names that came late | The admin can't tell the true ones from the rest, so it would give those a second meaning. |
 
 A name that is used up costs a new name. One that is used twice gives a wrong answer.
+
+### Warrants for tags, built
+
+A fourth model built the first option ([the patch](../experiments/recovery/tag-warrants.patch)). `slipway tag` signs the name, the checkpoint keeps that, and a late tag counts only if the admin or a known publisher has signed it.
+The thief of `TestKnownARetiredKeyUsesUpNoTagsName` then took no name. [A script](../experiments/recovery/tag-warrants) tried the other side on the real programs: true tags, made after the last backup, which only a missed mirror had.
+
+| Tagged by | Without the patch | With it |
+|---|---|---|
+| A key that the backup has | Stays taken | Stays taken |
+| A key that was granted after the backup | Stays taken | **Means a second version** |
+| 0.8.0's `slipway tag` | Stays taken | **Means a second version** |
+
+A certificate beside each warrant would mend the second row. Nothing mends the third: all that such a tag leaves is signed by the online key, so the thief can make the same bytes. The origin would have to refuse every released `slipway tag`.
+A warrant also took 132 bytes, so the 50,000 names need 6.6 MB, where takedowns and revocations share 4 MiB. And write-once names would stay as they are. The patch was dropped.
+
+### What the attempt did find
+
+"A name that is used up costs a new name" was wrong. One forged checkpoint could take all 50,000, after which nobody could ever tag again.
+Late checkpoints now get at most half of the names that were free: `TestARetiredKeyLeavesHalfOfTheNamesForTags`, which found none left without the fix.
+That costs a counter in the state, behind the cluster version. A lost history with more true tags than that, about 25,000, would keep only so many.
+
+Write-once names got no such bound. One pattern over a large tree can truly bring 100,000 of them, and a full table refuses no publish: the origin then forgets deleted files, and redirectors stop trusting those paths.

@@ -43,6 +43,8 @@ type late struct {
 	Names []string `json:"names,omitempty"`
 	// Dates have come back. Once --allow-older-index has lowered one, it must not again.
 	Dates []checkpoint.SuiteDate `json:"dates,omitempty"`
+	// Tags counts the names of tags that have been taken, from [Version9] on.
+	Tags int `json:"tags,omitempty"`
 }
 
 // noteRunning starts the week. The recovery's stamp may be far too early, since it follows the slowest server's clock.

@@ -84,9 +84,9 @@ func (s *State) deleteTag(name string) (version uint64, _ error) {
 func (s *State) lateTags(found []checkpoint.Tag) (work []checkpoint.Tag) {
 	for _, t := range found {
 		switch own, taken := s.checkpoint.Tag(t.Name); {
-		case !taken:
+		case !taken && s.hasRoomForLateTag():
 			work = append(work, t)
-		case !own.Deleted && s.endsTag(t, own):
+		case taken && !own.Deleted && s.endsTag(t, own):
 			work = append(work, s.substituteFor(own), t)
 		}
 	}
@@ -118,11 +118,19 @@ func (s *State) takeLateTag(t checkpoint.Tag) {
 		if !s.AtVersion7() || slices.ContainsFunc(s.checkpoint.TagsOf(own.Number), alsoKeeps) {
 			_, _ = s.deleteTag(t.Name) // which is there
 		}
-	case !taken && len(s.checkpoint.Tags()) < checkpoint.MaxTags && checkpoint.CheckTagName(t.Name) == nil:
+	case !taken && s.hasRoomForLateTag() && checkpoint.CheckTagName(t.Name) == nil:
 		root, retained := s.Root(t.Number)
 		t.Deleted = t.Deleted || !retained || root.ID() != t.Root
 		s.unsigned.tag = &t
+		if s.AtVersion9() {
+			s.Late.Tags++
+		}
 	}
+}
+
+// hasRoomForLateTag keeps half of the free names from a retired key, which could otherwise end all tagging for good.
+func (s *State) hasRoomForLateTag() bool {
+	return len(s.checkpoint.Tags())+s.Late.Tags < checkpoint.MaxTags
 }
 
 // noteDate puts the time of a new version into the checkpoint, and into the tags of the one before.

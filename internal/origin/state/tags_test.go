@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -137,4 +138,26 @@ func TestALateCheckpointTakesItsTagsNames(t *testing.T) {
 	if reused, _ := f.checkpoint.Tag("reused"); !reused.Deleted || len(f.lateCommands(lost)) > 0 {
 		t.Errorf("the tag is %+v, with %v still to do", reused, f.lateCommands(lost))
 	}
+}
+
+func TestARetiredKeyLeavesHalfOfTheNamesForTags(t *testing.T) {
+	const free = 10
+	thief := newFixture(t)
+	used := make([]checkpoint.Tag, checkpoint.MaxTags-free)
+	for i := range used {
+		used[i] = checkpoint.Tag{Name: fmt.Sprint("old-", i), Deleted: true}
+	}
+	f := thief.inNextEpoch(Restart{HeedsFrom: 1, Tags: used})
+	thief.must(thief.change(builder, ""))
+	for i := range free {
+		thief.must(tagging(fmt.Sprint("false-", i), 1))
+	}
+	for range 2 {
+		f.heed(thief)
+		f = f.restored()
+	}
+	if left := checkpoint.MaxTags - len(f.checkpoint.Tags()); left != free/2 || len(f.lateCommands(thief)) > 0 {
+		t.Errorf("%d of %d names are left, with %d commands still to do", left, free, len(f.lateCommands(thief)))
+	}
+	f.must(tagging("true", f.Head().Version))
 }
