@@ -11,7 +11,7 @@ import (
 	"github.com/harborline/slipway/internal/serve/uplink"
 )
 
-func TestOnlyAMirrorGoesAheadOfReaders(t *testing.T) {
+func TestOnlyAMirrorsPassCounts(t *testing.T) {
 	s, admin := newSite(t), must(credential.NewAuthority())
 	draft := (*checkpoint.Checkpoint)(nil).Next()
 	draft.GroupGrants()

@@ -25,7 +25,7 @@ const (
 	// Monitoring has places of its own, so that a full server doesn't look dead.
 	Monitoring
 	// Unproven is Relaying or Announcing for anyone who isn't known to be one of the fleet's mirrors.
-	// It has a queue of its own, but shares the readers' part of the link.
+	// It is paced as Relaying is, but all of them together take their turn as one mirror.
 	Unproven
 	// Staging is content that is no version yet. It gets what all others leave.
 	Staging
@@ -131,9 +131,9 @@ func (l *Link) admit(f *Flow, want int) (int, error) {
 	}
 	switch {
 	case (f.sending.class == Reading || f.sending.class == Unproven) && f.sending.bytes+int64(want) <= shortResponse:
-		return f.queueFor(want, l.shortQueues[f.sending.class], pacers)
+		return f.queueFor(want, pacers, l.shortQueues[f.sending.class])
 	case f.sending.host == nil:
-		return f.queueFor(want, l.queues[f.sending.class], pacers)
+		return l.admitInOrder(f, want, pacers)
 	}
 	return l.admitInTurn(f, want, pacers)
 }
@@ -150,22 +150,33 @@ func (l *Link) admitInTurn(f *Flow, want int, pacers []*pacer) (int, error) {
 	switch usual := &l.usualTurn[h.class]; {
 	case granted > 0:
 	case othersWait:
-		granted, err = f.queueFor(max(want, int(usual.Load())), l.queues[h.class], pacers)
+		granted, err = l.admitInOrder(f, max(want, int(usual.Load())), pacers)
 	default:
-		granted, err = f.queueFor(want, l.queues[h.class], pacers)
+		granted, err = l.admitInOrder(f, want, pacers)
 		usual.Store(int64(granted))
 	}
 	l.flows.endTurn(h, max(granted-want, 0))
 	return min(granted, want), err
 }
 
-// queueFor waits in a queue, and then for the pacers to allow some of the wanted bytes. It says how many.
-func (f *Flow) queueFor(want int, queue chan struct{}, pacers []*pacer) (int, error) {
+// admitInOrder is admit behind the others of a response's class.
+func (l *Link) admitInOrder(f *Flow, want int, pacers []*pacer) (int, error) {
+	if f.sending.class == Unproven {
+		return f.queueFor(want, pacers, l.queues[Unproven], l.queues[Relaying])
+	}
+	return f.queueFor(want, pacers, l.queues[f.sending.class])
+}
+
+// queueFor waits in each queue, and then for the pacers to allow some of the wanted bytes. It says how many.
+func (f *Flow) queueFor(want int, pacers []*pacer, queues ...chan struct{}) (int, error) {
 	select {
-	case queue <- struct{}{}:
-		defer func() { <-queue }()
+	case queues[0] <- struct{}{}:
+		defer func() { <-queues[0] }()
 	case <-f.closed:
 		return 0, net.ErrClosed
+	}
+	if len(queues) > 1 {
+		return f.queueFor(want, pacers, queues[1:]...)
 	}
 	for _, p := range pacers {
 		want = p.cut(want)
@@ -184,12 +195,12 @@ func (l *Link) pacersFor(s sending, pacers []*pacer) []*pacer {
 		}
 	}
 	switch s.class {
-	case Reading, Unproven:
+	case Reading:
 		if l.readerPace.slows(s.host) {
 			add(&l.readerPace.pacer)
 		}
 		add(&l.readerShare)
-	case Relaying:
+	case Relaying, Unproven:
 		if l.relayPace.slows(s.host) {
 			add(&l.relayPace.pacer)
 		}

@@ -26,7 +26,7 @@ type reviewer struct {
 	sent     [Classes]uint64
 	received uint64 // by replication
 	// These rates fall slowly, since such traffic comes in bursts.
-	read, unproven, relayed, replicated units.Rate
+	read, relayed, replicated units.Rate
 
 	// deliveredBytes had been acknowledged at deliveredAt, which is zero unless
 	// the governor is watching.
@@ -76,17 +76,13 @@ func (l *Link) review() {
 		r.received = received
 	}
 	r.read = max(rates[Reading], r.read/2)
-	r.unproven = max(rates[Unproven], r.unproven/2)
-	r.relayed = max(rates[Relaying]+rates[Announcing], r.relayed/2)
+	r.relayed = max(rates[Relaying]+rates[Announcing]+rates[Unproven], r.relayed/2)
 	r.replicated = max(rates[Replicating], inbound, r.replicated/2)
 
 	readers := int(l.flows.busy[Reading].Load())
-	if (readers > 0 || r.governor.dedicated) && r.weighs(r.unproven, rates[Staging]) {
-		readers += int(l.flows.busy[Unproven].Load())
-	}
 	var relays int
-	if r.governor.dedicated && r.weighs(r.relayed, rates[Staging]) {
-		relays = int(l.flows.busy[Relaying].Load())
+	if r.governor.dedicated && r.relayingWeighs(rates[Staging]) {
+		relays = int(l.flows.busy[Relaying].Load() + l.flows.busy[Unproven].Load())
 	}
 	stages := crowdOfStages(int(l.flows.busy[Staging].Load()), readers)
 	waits := l.sampleWaits(max(readers, relays, stages) >= minCrowd)
@@ -102,7 +98,7 @@ func (l *Link) review() {
 	seen.relayed = r.relayed
 	l.readerPace.set(r.governor.observe(seen), r.governor.hosts)
 	seen.responses, seen.queued = stages, waits.telling.queuedHosts()
-	seen.relayed += r.read + r.unproven
+	seen.relayed += r.read
 	l.stagePace.set(r.stageGovernor.observe(seen), r.stageGovernor.hosts)
 
 	link := max(r.governor.link, r.relayGovernor.link)
@@ -110,9 +106,9 @@ func (l *Link) review() {
 	l.lastRate.Store(uint64(rates[Reading] + rates[Relaying] + rates[Announcing] + rates[Unproven] + rates[Monitoring] + rates[Staging]))
 	l.readerShare.set(yield(l.Limit(), r.relayed))
 	l.relayShare.set(yield(link, r.replicated))
-	l.stageShare.set(yield(cmp.Or(link, l.Limit(), r.contested()), r.read+r.unproven+r.relayed+r.replicated))
+	l.stageShare.set(yield(cmp.Or(link, l.Limit(), r.contested()), r.read+r.relayed+r.replicated))
 
-	again := active || link > 0 || r.stageGovernor.link > 0 || r.relayed+r.unproven+r.read > 0
+	again := active || link > 0 || r.stageGovernor.link > 0 || r.relayed+r.read > 0
 	r.peak.review(now.Sub(r.at), !again, deliveredOf)
 	if again {
 		l.scheduleReview()
@@ -129,17 +125,17 @@ func crowdOfStages(stages, readers int) int {
 	return stages
 }
 
-// weighs reports whether what some mirrors get is a good part of what is sent. Their responses alone don't
+// relayingWeighs reports whether mirrors' versions are a good part of what is sent. Their responses alone don't
 // show that, since hundreds of lanes wait idle, and would be slowed for a queue that others made.
-func (r *reviewer) weighs(relayed, staged units.Rate) bool {
+func (r *reviewer) relayingWeighs(staged units.Rate) bool {
 	const chatter = 64e3
-	return relayed > chatter && leastShare*relayed >= r.read+staged
+	return r.relayed > chatter && leastShare*r.relayed >= r.read+staged
 }
 
 // contested is the most that the link has carried, or 0 unless a version is being passed on.
 // That is over long before a governor would find the link full.
 func (r *reviewer) contested() units.Rate {
-	if r.relayed+r.unproven <= r.peak.best/trickle {
+	if r.relayed <= r.peak.best/trickle {
 		return 0
 	}
 	return r.peak.best
