@@ -188,6 +188,39 @@ func TestTheOriginObjectsThoughTheNodeThatWasToldHasRestarted(t *testing.T) {
 	})
 }
 
+func TestTheOriginObjectsThoughItsOnlyNodeHasRestarted(t *testing.T) {
+	for name, away := range map[string]turn{"behind a balancer": drain, "left, and never reached again": moveAway} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
+				config := func() Config { return Config{Repo: origin.RepoFile, Data: t.TempDir()} }
+				first, second := start(t, config()), start(t, config())
+				front := newBalancer(t, first.url)
+				c := withSource(config(), front.url)
+				origin.Publish(map[string]string{"file": "1"})
+				m := startSite(t, c)
+				m.await(1)
+				m.stop()
+				backup := copyOf(t, c)
+
+				m = startSite(t, away(c, front, second.url))
+				origin.Publish(map[string]string{"file": string(noise(2, 1<<20))})
+				m.await(2)
+				m.stop()
+				for range 2 {
+					origin.Nodes[0].Stop()
+					origin.Nodes[0].Start()
+					origin.Nodes[0].AwaitVersion(2)
+				}
+
+				front.Store(first.url)
+				backup.DownloadLimit = 1000
+				startSite(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+			})
+		})
+	}
+}
+
 func TestAFarSiteWaitsForAnObjectionThatASilentServerHoldsUp(t *testing.T) {
 	simulate(t, func(t *testing.T, u *upstream) {
 		silent := newServer(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(4 * time.Second) }))

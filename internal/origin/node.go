@@ -102,6 +102,7 @@ type node struct {
 	housekeeper *housekeeper
 	orders      *orderWatcher
 	diskCheck   *diskCheck
+	carried     *carriedWatermarks
 
 	public        *serve.Server
 	toPeers       http.Handler  // the other nodes' own reader, which the public can't crowd
@@ -190,6 +191,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		func(ctx context.Context) { r.enforceTakedowns(ctx, host.Dir) },
 		r.repair,
 		n.diskCheck.run,
+		n.carried.keepSaved,
 		n.publishes.possession.ForgetEnded,
 	}
 	for _, loop := range loops {
@@ -254,6 +256,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.orders = &orderWatcher{raft: raft, probe: probe, replica: r, members: members, leadership: n.leadership, asked: make(chan struct{})}
 	n.housekeeper = &housekeeper{retention: time.Duration(c.Retention), raft: raft, replica: r}
 	n.diskCheck = newDiskCheck(r, raft.QuickRestart())
+	n.carried = loadCarriedWatermarks(r.store)
 	n.standing = n.newStanding()
 	n.gateway.standing = n.standing
 
@@ -261,7 +264,7 @@ func newNode(running context.Context, c Config, host Host, r *replica, raft *con
 	n.metrics = newPublishMetrics(n.publishes, registry)
 	n.uploads.metrics = n.metrics
 	n.public = serve.New(serve.Config{
-		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce), SettleDates: n.settleDates,
+		Store: r.store, Board: r.board, Node: n, Informed: n.orders.asked, Silenced: n.gate(standing.Announce), SettleDates: n.settleDates, Carried: n.carried.table,
 		HasExpired: func(version uint64) bool { return r.retainedAhead().skips(version) },
 		IsPublic:   r.store.IsPublic, Withholds: n.gate(standing.ServeObjects), Hub: r.bundles.Hub, Fence: n.fence.KeyList, OnWarrants: n.registrar.late.takeWarrants, Logger: r.log, Registry: registry,
 		PublicURL: cmp.Or(c.Advertise, "http://"+c.Address()), Fleet: n.registrar.view, ScratchDir: host.Dir, Tuning: serve.Tuning{UploadLimit: c.UploadLimit}, Settings: c.Settings,

@@ -95,6 +95,9 @@ type Config struct {
 	Silenced func() error
 	// Withholds, if set, says why the node gives no objects or patches for now, or returns nil.
 	Withholds func() error
+	// Carried, if set, also gets the watermarks that are carried here, and answers only such requests.
+	// Those answers never vouch for a disk, so its owner may keep it across restarts.
+	Carried *WatermarkTable
 	// IsPublic, if set, says which objects may be given to whoever asks by hash. The others are as if absent.
 	IsPublic func(object.ID) bool
 	// HasExpired, if set, knows of versions that have expired though the checkpoint, which is behind, has their tags.
@@ -204,7 +207,7 @@ func (s *Server) newHandlers() (h handlers) {
 		store: s.Store, board: s.Board, node: s.Node, versions: versions, limits: s.limits,
 		port: s.port, urls: s.urls, fleet: fleet, settings: s.Settings, stopping: s.stopping,
 	}
-	h.watermarks = &watermarkHandler{node: s.Node, watermarkTable: newWatermarkTable()}
+	h.watermarks = &watermarkHandler{node: s.Node, WatermarkTable: NewWatermarkTable(nil), carried: s.Carried}
 	h.metrics = newMetrics(s.Registry, h.status)
 	return h
 }
@@ -213,9 +216,9 @@ func (s *Server) newHandlers() (h handlers) {
 // own, which the public can't take, and what it sends goes before all that s does.
 // isPublic is nil to give them everything.
 func (s *Server) ForPeers(isPublic func(object.ID) bool) *Server {
-	peers := New(Config{IsPublic: isPublic, Store: s.Store, Board: s.Board, Node: s.Node, Logger: s.Logger})
+	peers := New(Config{IsPublic: isPublic, Store: s.Store, Board: s.Board, Node: s.Node, Carried: s.Carried, Logger: s.Logger})
 	peers.public = s
-	peers.watermarks.watermarkTable = s.watermarks.watermarkTable
+	peers.watermarks.WatermarkTable = s.watermarks.WatermarkTable
 	peers.gate.forPeers = true
 	return peers
 }

@@ -2,6 +2,7 @@ package serve
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
@@ -21,8 +22,9 @@ const (
 
 type watermarkHandler struct {
 	node Node
-	*watermarkTable
-	trips recentTrips
+	*WatermarkTable
+	carried *WatermarkTable // or nil
+	trips   recentTrips
 }
 
 func (h *watermarkHandler) report(w *reply, r *http.Request, _ string) error {
@@ -36,6 +38,9 @@ func (h *watermarkHandler) report(w *reply, r *http.Request, _ string) error {
 	var highest wire.Watermark
 	for _, id := range ids {
 		highest = highest.Later(h.raise(id, reported))
+		if h.carried != nil && r.URL.Query().Has("trip") {
+			highest = highest.Later(h.carried.raise(id, reported))
+		}
 	}
 	return w.sendJSON(r, h.carry(r, ids, reported).Merge(wire.WatermarkReply{Watermark: highest}))
 }
@@ -111,19 +116,30 @@ func (h *watermarkHandler) passOn(w *reply, r *http.Request, to string, ids []st
 	return w.sendJSON(r, highest)
 }
 
-// A watermarkTable has the watermark of each mirror that reports one. It is kept only in memory, since a disk
+// A WatermarkTable has the watermark of each mirror that reports one. One that vouches is kept only in memory, since a disk
 // can go back. A mirror that nobody remembers merely waits longer after a reboot.
-type watermarkTable struct {
+type WatermarkTable struct {
 	mu   sync.Mutex
 	byID map[string]wire.Watermark
 }
 
-func newWatermarkTable() *watermarkTable {
-	return &watermarkTable{byID: map[string]wire.Watermark{}}
+// NewWatermarkTable returns one with what [WatermarkTable.Encode] gave, if anything.
+func NewWatermarkTable(encoded []byte) *WatermarkTable {
+	t := &WatermarkTable{byID: map[string]wire.Watermark{}}
+	_ = json.Unmarshal(encoded, &t.byID) // or it has heard nothing
+	return t
+}
+
+// Encode gives the same bytes until the table changes.
+func (t *WatermarkTable) Encode() []byte {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	encoded, _ := json.Marshal(t.byID) // it has only strings and numbers
+	return encoded
 }
 
 // raise takes a report, and returns the highest under that name.
-func (t *watermarkTable) raise(id string, reported wire.Watermark) wire.Watermark {
+func (t *WatermarkTable) raise(id string, reported wire.Watermark) wire.Watermark {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	highest, known := t.byID[id]
