@@ -45,4 +45,4 @@ On new seeds, 600 histories of power cuts broke nothing, and nor did the other k
 With `--stages`, seeds 930202 and 930203 passed. In 930201 a mirror whose store had been wiped took 12 s to catch up, against a limit of 10, on an overloaded host.
 Its log shows only a link that couldn't keep up. That was not traced further, and a second run of the seed didn't repeat it.
 
-A node whose folder is a copy, or whose mark speaks against its disk, gets nothing from the election. Nor does any node if the leader was proven already.
+No node gets anything from the election if the leader was proven already. At first [nor did one that doubted its disk](second-start-beside-a-full-node-never-resumes.md).

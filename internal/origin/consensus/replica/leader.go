@@ -27,6 +27,8 @@ type leaderState struct {
 	// caughtUp says that it has applied an entry of its own term, and so all that
 	// earlier leaders committed.
 	caughtUp bool
+	// newBoot says that a voter has restarted since its election.
+	newBoot bool
 	// pendingChange is the index of the last change of membership that it proposed,
 	// and until then the end of the log that it was elected with.
 	pendingChange uint64
@@ -154,6 +156,8 @@ func (r *Replica) tickLeader() {
 	switch {
 	case !r.hasQuorumOf(r.answers):
 		r.stepDown("no quorum has answered its heartbeats")
+	case r.leaderState.newBoot && r.awaitsMandate():
+		r.stepDown("a node has restarted, and must vote again to count")
 	case r.diskError() != nil:
 		r.yield(fmt.Sprint("it can't ", r.diskError()))
 	case r.holdsLostEntry():

@@ -160,6 +160,7 @@ func (r *Replica) acceptBoot(p *peer, boot uint64) {
 	}
 	if r.leaderState != nil {
 		r.forgetProgress(p.id)
+		r.leaderState.newBoot = r.leaderState.newBoot || r.isVoter(p.id)
 	}
 	r.suspect(p.id, "it has restarted")
 }

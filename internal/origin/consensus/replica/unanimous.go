@@ -8,6 +8,7 @@ import pb "go.etcd.io/raft/v3/raftpb"
 // But an unproven node leads only if every voter has elected it, so its log has all that was committed before it
 // stood. A boot that voted in that election had begun by then. Once it holds an entry of that term, it
 // therefore has every promise of its earlier boots that can still matter, and may count towards a majority.
+// That holds whatever its disk had at the start, so nothing that speaks against that disk matters.
 //
 // It may not know how much of its log is committed. So it answers no reader and leaves no mark until the
 // entry that names it has been applied, which such a majority can now commit.
@@ -33,12 +34,18 @@ func (r *Replica) noteVote(m *pb.Message) {
 func (r *Replica) tickMandate() {
 	p := &r.proof
 	switch {
-	case p.logCurrent || p.suspect():
+	case p.logCurrent:
 	case p.mandate.due != 0:
 		p.mandate.granted = r.now >= p.mandate.due
 	case r.electedByAll() && r.disk.saved.LastTerm == r.hard.Term:
 		p.mandate.due = r.now + moveTicks
 	}
+}
+
+// awaitsMandate reports whether this boot is still waiting to count on the strength of such an election.
+func (r *Replica) awaitsMandate() bool {
+	p := &r.proof
+	return !p.logCurrent && p.mandate.due != 0 && !p.mandate.granted
 }
 
 // electedByAll reports whether this boot has helped to elect the present leader, and that took every voter.

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func (w *world) cutPower() {
@@ -44,6 +47,61 @@ func TestAPowerCutBesideANodeThatCanStoreNothingNeedsNoCommand(t *testing.T) {
 	})
 }
 
+func TestAnElectionByAllCountsForANodeThatDoubtsItsDisk(t *testing.T) {
+	for name, upset := range map[string]func(*node){"restarted again": (*node).stop, "emptied": (*node).wipe} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, false, func(w *world) {
+				nodes := w.found()
+				nodes[1].stuckFetch = true
+				w.commit(second)
+				w.wait(second)
+				for _, n := range nodes {
+					n.stop()
+				}
+				w.wait(MarkLifetime + second)
+				for _, n := range nodes {
+					n.start()
+				}
+				w.wait(20 * second)
+				upset(nodes[2])
+				nodes[2].start()
+				if !nodes[2].replica.proof.suspect() {
+					violated("nothing speaks against its disk")
+				}
+				w.commit(100 * second)
+			})
+		})
+	}
+}
+
+func TestKnownANodeThatMissesTheWaitAfterAnElectionByAllCounts(t *testing.T) {
+	var fault error
+	problem := newWorld(1, 3).play(func(w *world) {
+		nodes := w.found()
+		nodes[1].stuckFetch = true
+		w.commit(second)
+		w.wait(second)
+		w.cutPower()
+		for _, n := range nodes {
+			n.start()
+		}
+		w.wait(20 * second)
+		nodes[2].stop()
+		w.wait(2 * MarkLifetime)
+		nodes[2].start()
+		w.wait(100 * second)
+		if !nodes[2].replica.proven() {
+			fault = errors.New("all have been back for 100 s, and it doesn't count")
+			nodes[2].vouch()
+		}
+		w.commit(10 * second)
+	})
+	if problem != "" {
+		t.Fatal(problem)
+	}
+	testbug.Known(t, "second-start-beside-a-full-node-never-resumes", fault)
+}
+
 // A disk that was rolled back must not pass for current merely because its node has voted.
 func TestRandomHistoriesOfPowerCutsBesideStuckNodes(t *testing.T) {
 	for _, size := range []int{3, 5} {
@@ -70,7 +128,7 @@ func powerCuts(w *world) {
 		for _, n := range nodes {
 			rolledBack := slices.DeleteFunc(slices.Clone(nodes), func(o *node) bool { return !o.rolledBack })
 			if len(rolledBack) < minority && w.chance(0.5) {
-				n.rollBack(pick(w, n.backups...))
+				n.rollBack(pick(w, pick(w, n.backups...), pick(w, n.backups...), backup{}))
 				n.stuckFetch = n.stuckFetch || w.chance(0.3)
 			}
 			n.start()
