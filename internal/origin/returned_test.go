@@ -22,6 +22,7 @@ import (
 	"github.com/harborline/slipway/internal/origin/fleet"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/protocol/credential"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -191,6 +192,22 @@ func TestWhatLostVersionsHadFixedAboutPathsReturns(t *testing.T) {
 		recovered.Stop()
 		meet(recovered)
 		check(t, overwrite(t, client, dated(11)))
+	})
+}
+
+func TestKnownAWriteOnceNameThatNobodyInReachKnowsStaysTaken(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"f": "one"})
+		testrepo.Must(control.DeclareImmutable.Do(t.Context(), client, []string{"*.deb"}))
+		backUpAndLose(t, c, c.Nodes[0], func() { c.Publish(files{"lost.deb": "first"}) })
+		meet(c.Nodes[0])
+		check(t, overwrite(t, client, files{"new.deb": "first"})) // which the origin can't tell from the next
+		var fault error
+		if overwrite(t, client, files{"lost.deb": "second"}) == nil {
+			fault = errors.New("it takes other bytes")
+		}
+		testbug.Known(t, "given-up-versions-free-their-write-once-names", fault)
 	})
 }
 

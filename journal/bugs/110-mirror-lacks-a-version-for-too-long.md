@@ -1,6 +1,6 @@
 # 110. A mirror lacks a version for more than 10 s
 
-State: partly fixed (a wait of 20 to 60 s remains when more than eight relays keep requests waiting and give nobody anything, or all freeze in the middle of a change)
+State: partly fixed (a wait of 20 to 80 s remains when more than eight relays keep requests waiting and give nobody anything, or all freeze in the middle of a change)
 
 **Found by** a model's fault run, in seed 43002: 12.5 s, while the mirror's relays were wiped, killed and full in turn. That record is gone, so its own cause can't be
 shown. A model then found a way to break the same promise.
@@ -23,6 +23,7 @@ just like a fleet that is short of CPU, in which the origin must refuse. So the 
 
 **Test** `TestAMirrorWhosePeersAllFreezeHasEachVersionInTime`, which took 10.4 to 13.9 s without the ping, and `TestAMirrorWhosePeersAreFrozenInsistsSoon`.
 `TestMirrorsBehindStuckRelaysHaveAVersionInTime` took 58 s while all who asked were counted. `TestMirrorsBehindManyStuckRelaysHaveAVersionInTime` was an expected failure. `TestKnownManySlowRelaysHoldNobodyBack` has the fleet that those which remain look like.
+`TestKnownMirrorsWhoseRelaysAllFreezeInMidChangeHaveItInTime` is the expected failure, at 40 s. With twelve relays that froze 0.1 to 0.8 s into a change, the simulator's last of 12 to 48 leaves took 5 to 8 s if they froze early, and else 34 to 81.
 
 **Cost** A request of about 400 bytes every 2 s from each idle mirror to one peer.
 

@@ -17,9 +17,9 @@ The manual now has old nodes and missed mirrors started before the publishers ar
 
 ## Why the rest can't be fixed
 
-**Until a server that has a lost version is heard,** the origin has the same bytes as one whose history never had that version. There the name is free and the date is right, and the publish must succeed. `TestWhatLostVersionsHadFixedAboutPathsReturns` has such a name, `reused.deb`.
+**Until a server that has a lost version is heard,** the origin has the same bytes as one whose history never had that version. There the name is free and the date is right, and the publish must succeed. `TestWhatLostVersionsHadFixedAboutPathsReturns` has such a name, `reused.deb`, and `TestKnownAWriteOnceNameThatNobodyInReachKnowsStaysTaken` is the expected failure.
 To hold those publishes until the admin agrees is what the suspension of keys already does, and the admin knows no more.
 
 **After a week, a rotation or `--stolen`,** a true late checkpoint has the same signature as one that a thief made that day. To heed one is to heed both, and the manual promises that [the retired key's say](lost-disks-key-erases-a-file-after-recover.md) ends then. The versions still come back as a stage, and landing that is the admin's word for their names and dates.
 
-A ring of the latest write-once names in the checkpoint would also cover a version of which only that survives. It was not built: it adds 60 bytes for each package to what every mirror is sent, and the checkpoint's budgets leave no room.
+A ring of the latest write-once names in the checkpoint would also cover a version of which only that survives. It was not built: it adds 60 bytes for each package to what every mirror is sent, and the checkpoint's budgets leave no room. Nor would it end the bug, since the first argument holds wherever that checkpoint is lost too.

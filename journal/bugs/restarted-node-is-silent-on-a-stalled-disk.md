@@ -16,3 +16,4 @@ State: partly fixed (a publish can still exit 8)
 
 **What is left.** We had expected such an answer on the TLS port to spare the publisher its exit 8. By the code it wouldn't: a refusal is no progress, and neither is a stalled disk, or a publish would wait for ever on one that has hung.
 The landing needs about 40 syncs from the kill, of which the start has five. So a publisher that hears no outcome for `--timeout` still exits 8, which is true, and running it again is safe.
+`TestKnownASavedPublishOutwaitsARestartOnAStalledDisk` shows that.

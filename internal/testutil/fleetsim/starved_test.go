@@ -120,3 +120,23 @@ func TestKnownAKeylessCrowdDoesNotHoldUpAColdFleet(t *testing.T) {
 	}
 	testbug.Known(t, "keyless-crowd-starves-a-cold-fleet", fault)
 }
+
+// Peers that fall silent once they have begun to give look like a starved fleet too.
+func TestKnownMirrorsWhoseRelaysAllFreezeInMidChangeHaveItInTime(t *testing.T) {
+	const relays = 12
+	specs := make([]Spec, relays+12)
+	for i := range specs {
+		specs[i] = Spec{Link: Fast, Relay: i < relays}
+	}
+	f := settledWith(t, specs, true)
+	f.After(500*time.Millisecond, func() {
+		for i := range relays {
+			f.SetFault(i, Frozen)
+		}
+	})
+	var fault error
+	if took := f.Spread(Routine, 2*time.Minute, 0).Lag(1); took > 10*time.Second {
+		fault = fmt.Errorf("the last mirror took %v", took)
+	}
+	testbug.Known(t, "110-mirror-lacks-a-version-for-too-long", fault)
+}
