@@ -56,3 +56,16 @@ It had three nodes and a mirror on four busy cores, and 40 s for each row. Each 
 
 So an ordinary recovery of a busy origin would mostly look just like a theft, and always while any publisher runs 0.8.0. `recover` would have to refuse the manual's command there, with nothing for the admin to go by, or adopt the version as it does now.
 It would help a quiet repository, for a second log entry and a second announcement with every publish. That was not built, and the bug stays open.
+
+### Always asking, built
+
+A fourth model found that no option had been built for this case, and built the only one that needs nothing of publishers: `recover` asks about every version that only servers have ([the patch](../experiments/recovery/always-ask.patch)).
+The expected failure then passed. But [on the real programs](../experiments/recovery/always-ask), the question about a true version 2 and that about a thief's were the same, but for the time:
+
+    the log lacks versions that servers have, and only the online key vouches for them:
+      2  by "admin" at 2027-01-10T21:14:47Z  ""
+    if the origin published one, as it did if its disks have gone back in time, keep that history with --adopt 2
+
+A thief can choose the name and the time too. So an admin who doesn't know of the theft adopts both, and one who does has `--stolen`. Meanwhile 6 of the first 22 older recovery cases, which script `recover` as the manual does, stopped at their recovery. The patch was dropped.
+
+**Why nothing else can do better** while the origin takes publishes from 0.8.0: all that survives of such a publish is signed by the online key alone, so its thief can make the same bytes.
