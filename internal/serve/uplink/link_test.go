@@ -365,7 +365,7 @@ func TestNoCrowdWithoutPassesTakesMoreThanAMirrorThatHasOne(t *testing.T) {
 
 func TestKnownAFalseClaimTakesNoMoreThanReadersGet(t *testing.T) {
 	var fault error
-	onLimitedLink(t, func(t *testing.T, l *limitedLink) {
+	onLimitedLink(t, func(_ *testing.T, l *limitedLink) {
 		if got := shares(l.flood(1, 50, Unproven), l.flood(2, 200, Reading)); got[1] < 0.49 {
 			fault = fmt.Errorf("the claim got %.3f of the limit, and readers %.3f", got[0], got[1])
 		}
