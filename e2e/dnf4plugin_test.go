@@ -66,3 +66,21 @@ func TestDnf4KeepsItsCachedIndexsVersionAfterAFailedRefresh(t *testing.T) {
 	}
 	s.sh("%s -Cq repoquery --location demo | grep /v/1/", dnf)
 }
+
+// A collection's own package may bring this plugin to a machine whose slipway is of 0.8.0.
+func TestThePluginGivesOnlyFlagsThatReleaseEightKnows(t *testing.T) {
+	m := managers["dnf"]
+	s := m.site(t, time.Hour)
+	m.publishTwice(s, 1)
+	s.write("older/slipway", `#!/bin/sh
+for word; do
+  case $word in
+    --repo|--downloads|--downloads-per-mirror|--path|--state|--version|--timeout|--timeout=*) ;;
+    --*) echo "unknown flag: $word" >&2; exit 2 ;;
+  esac
+done
+echo "$SLIPWAY_DNF_FOLDERS" >$W/folders
+PATH=${PATH#*:} exec slipway "$@"
+`)
+	s.sh("chmod +x older/slipway; export PATH=$W/older:$PATH; %s; grep -x repo folders", m.update)
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,12 +21,13 @@ func newDnf4HookCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&o.httpsOnly, "https-only", false, "list only HTTPS servers")
 	cmd.Flags().BoolVar(&o.origin, "origin", false, "ask the origin for its head")
 	cmd.Flags().StringVar(&o.at, "at", "", "pin the version that was the head at this `time`")
-	beside := cmd.Flags().StringArray("beside", nil, "the `folder` of another repository that this command will load from the same version")
 	var downloads pin.DnfDownloads
 	cmd.Flags().IntVar(&downloads.Parallel, "downloads", 0, "dnf's max_parallel_downloads")
 	cmd.Flags().IntVar(&downloads.PerEntry, "downloads-per-mirror", 0, "dnf's max_downloads_per_mirror")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		dirs, err := cleanArgs("--path", append([]string{o.dir}, *beside...))
+		// These have a line each, and are of all the repositories that this command will load from the same version.
+		beside := strings.FieldsFunc(os.Getenv("SLIPWAY_DNF_FOLDERS"), func(c rune) bool { return c == '\n' })
+		dirs, err := cleanArgs("--path", append([]string{o.dir}, beside...))
 		if err != nil {
 			return err
 		}

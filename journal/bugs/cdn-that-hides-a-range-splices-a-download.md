@@ -1,6 +1,6 @@
 # A CDN that hides a range splices a download
 
-State: fixed for curl and wget 1 while a mirror of 0.9.0 has the file; otherwise only for wget behind nginx or Varnish 7.1
+State: fixed for curl and wget while a mirror of 0.9.0 has the file; otherwise only for wget behind nginx or Varnish 7.1
 
 **Found by** a model that followed up a lead from reading the redirector.
 
@@ -38,6 +38,6 @@ aria2 refuses that resume too. Wget2 still ends with a wrong file.
 **What remains.** `TestKnownWgetBehindACDNIsSafeWithNoSuchMirror` is expected to fail.
 
 - With no such mirror, as in a version's first seconds, wget behind a cache that names itself gets 200. Commercial CDNs couldn't be tried, and one that refused the 206 would fail every new download. Varnish also cuts curl's range from that 200.
-- Wget2 [was sent there too](wget2-mirrors-no-download-behind-a-proxy.md), which was worse. It and other tools are served by the redirector, and curl behind a cache that speaks HTTP/1.1 and adds no header looks direct.
+- Wget2 [was sent there too](wget2-mirrors-no-download-behind-a-proxy.md), which was worse, and now is [unless it is recursive](wget2-is-spliced-behind-a-cache.md). Other tools are served by the redirector, since what each does at a mirror would have to be shown, and curl behind a cache that speaks HTTP/1.1 and adds no header looks direct.
 
 **What else was weighed.** Refusing wget through any proxy refuses every new download too. Remembering what each address began refuses an honest second download.

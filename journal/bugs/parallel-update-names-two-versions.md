@@ -43,6 +43,6 @@ conda and its kin always ask at once, so they need no first move to show it. A h
 
 - **The first move of dnf 5 or parallel pacman.** Their first request is the same as dnf 4's and serial pacman's, which won't move. [Holding it](../experiments/visit-rules/hold-the-first-request.patch) for half a second tells them apart, and passed the test above. But the serial tools then waited too, their stale polls rose from 2,437 to 3,329 of 40,000, and one dnf 4 was mixed where none had been. That is too much for a header that no package manager reads.
 - **A changed file that is fetched again** after a prompt, or after a failure that no redirector saw, is request for request a new command for that repository. Giving it the old file would keep the name, and make that command stale.
-- **micromamba's polls,** 2% of which name two versions. Only its probes by HEAD do, which come before the move and of which it keeps nothing: without those, none of 20,000 does. No fix was tried.
+- **micromamba's polls,** 2% of which name two versions. Only its probes by HEAD do, which come before the move and of which it keeps nothing: without those, none of 20,000 does. [Counting them as reads](../experiments/visit-rules/probes-as-reads.patch) took the 467 to 59, but 59 polls were then stale where none had been, and among errors 2,747 where 2,386 had. A slow one was stale for up to 10 minutes, and it had been under 3. That wasn't kept.
 
 **What failed.** Taking any repeat of the last entry point for a retry also took a parallel client's next command for one, since its order varies. 1.7% of its polls then named two versions, and 0.7% were stale. A client that is known to ask at once is now left out.

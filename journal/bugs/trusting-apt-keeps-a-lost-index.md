@@ -16,3 +16,6 @@ A new machine goes on with `Release` and `Release.gpg`. One that holds a lost `R
 **Cost.** After any recovery, new machines make two more requests for each suite until it is signed again.
 
 **A wrong guess** was that the server can't tell the two apart, since their first requests are the same. Refusing both would stop every new machine, and going by address would refuse the new containers of any host that had updated.
+
+**An attempt at the rest.** The two differ only once `InRelease` has been refused, and a new machine then needs a `Release.gpg`. A later model [cut one out of `InRelease`](../experiments/split-inrelease/try.sh). Beside the published `Release`, apt 2.6 gave `BADSIG`, since a clear signature leaves out the last newline.
+It took the pair only with that newline removed. So a server would have to give other bytes for `Release` than the version has, even at a pinned URL, which caches keep and `slipway cmp` checks. That would be a wrong answer to every new machine, to spare a few after a recovery.

@@ -15,6 +15,6 @@ That left `wget2 -r` of one write-once file's URL, which still got nothing. A la
 
 **Test.** `TestWhichWgetIsRedirected`, seen to fail without each part, and the case.
 
-**Cost.** Wget2 is still spliced behind a cache that drops ranges.
+**Cost.** A recursive Wget2 is still spliced behind a cache that drops ranges.
 
 **A wrong guess** was that only its earlier request for `robots.txt` shows a recursive run, which would have needed a memory of each client.

@@ -157,9 +157,9 @@ class Slipway(dnf.Plugin):
             key = root_key(repo_file)
             if key in self.versions:
                 command += ["--version", str(self.versions[key])]
-            else:
-                command += ["--beside=" + path for path in self.paths_of(key)]
-            pinned = json.loads(subprocess.check_output(command, env=environment(repo)))
+            # The machine's slipway may be older than this copy, and would refuse a flag that it doesn't know.
+            variables = dict(environment(repo), SLIPWAY_DNF_FOLDERS="\n".join(self.paths_of(key)))
+            pinned = json.loads(subprocess.check_output(command, env=variables))
         except (OSError, subprocess.CalledProcessError) as error:
             raise dnf.exceptions.RepoError("Failed to pin a version for repo '%s': %s" % (repo.id, error))
         self.versions[key] = pinned["version"]

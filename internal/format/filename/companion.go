@@ -10,8 +10,8 @@ import (
 var (
 	// proof matches the end of a name such as sha256sums.txt, Fedora-CHECKSUM or tool.minisig.
 	proof = regexp.MustCompile(`(?i)(^|[-_.])((check|sha|b[23])?sums?\d*|(md5|sha-?\d+|blake\d\w?)(sums?)?|hash(es)?|digests?|manifest|sfv|\w*sig|sign|signatures?|sigstore|p7s)(\.txt|\.json)?$`)
-	// wrapper matches the extension of a download that has been packed, encrypted or split, and isn't known otherwise.
-	wrapper = regexp.MustCompile(`^\.(7z|rar|enc|age|(part)?\d+|part[a-z]{2})$`)
+	// wrapper matches the extension of a download that has been packed, encrypted, signed within or split, and isn't known otherwise.
+	wrapper = regexp.MustCompile(`^\.(7z|rar|zstd|enc|age|signed|(part)?\d+|a[a-z]|part[a-z]{2})$`)
 	// images are downloads that are neither packages nor archives.
 	images = []string{".iso", ".img", ".raw", ".qcow2", ".vmdk", ".vhd", ".vhdx", ".ova", ".box", ".wsl", ".squashfs", ".efi", ".bin", ".exe", ".msi", ".dmg", ".AppImage"}
 )

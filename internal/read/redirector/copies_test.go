@@ -165,3 +165,18 @@ func TestManyDownloadsThatNeverChangeHoldNoSumsBack(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyThatFollowsADownloadListsWhatItsSumsDo(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.wantBody("one", "/iso/x.iso", "User-Agent", wget)
+		for _, name := range []string{"first", "second", "third"} {
+			s.replace(name, "r/"+name, "r/SHA256SUMS")
+			time.Sleep(visit.Pause)
+			listing := s.get("/r/", "User-Agent", wget).body
+			if sums := s.get("/r/SHA256SUMS", linked...).body; !strings.Contains(listing, sums) || name == "third" && sums != name {
+				t.Errorf("the %s copy has the %s sums, which fit its listing: %v", name, sums, strings.Contains(listing, sums))
+			}
+		}
+	})
+}

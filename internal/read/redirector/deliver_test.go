@@ -114,7 +114,7 @@ func TestAProxiedDownloadGoesOnlyToAMirrorThatRefusesItsResume(t *testing.T) {
 		s.hideRanges(s.a)
 		s.start()
 		settle()
-		for agent, refusal := range map[string]int{wget: http.StatusPreconditionFailed, "curl/8.0": http.StatusPreconditionFailed} {
+		for agent, refusal := range map[string]int{wget: http.StatusPreconditionFailed, "curl/8.0": http.StatusPreconditionFailed, "Wget/2.2.0": http.StatusNotFound} {
 			for range 10 {
 				link := s.wantStatus(http.StatusFound, "/iso/x.iso", "User-Agent", agent, "Accept", "*/*", "Via", "1.1 cdn").Get("Location")
 				if !strings.HasPrefix(link, s.b.URL+"/") || !strings.HasSuffix(link, "/iso/x.iso") {
@@ -137,10 +137,12 @@ func TestWhichWgetIsRedirected(t *testing.T) {
 		settle()
 		for request, status := range map[[3]string]int{
 			{wget, "Connection", "Keep-Alive"}: http.StatusOK, {wget, "Connection", "keep-alive"}: http.StatusFound,
-			{wget2, "Via", "1.1 cdn"}: http.StatusOK,
+			{wget2, "Via", "1.1 cdn"}: http.StatusFound, {wget2, "Connection", "keep-alive"}: http.StatusOK,
 		} {
 			s.wantStatus(status, "/iso/x.iso", "User-Agent", request[0], "Accept", "*/*", request[1], request[2])
 		}
+		s.wantBody("one", "/iso/x.iso", "User-Agent", wget2, "Via", "1.1 cdn", "Accept", "text/html,*/*;q=0.8")
+		s.wantBody("one", "/iso/x.iso", "User-Agent", wget2, "Via", "1.1 cdn", "Referer", s.url+"/iso/")
 		s.wantStatus(http.StatusFound, "/v/1/iso/x.iso", "User-Agent", wget2)
 		s.wantBody("one", "/v/1/iso/x.iso", "User-Agent", wget2, "Referer", s.url+"/v/1/iso/")
 		s.wantBody("one", "/v/1/iso/x.iso", "User-Agent", wget2, "Accept", "text/html,application/xhtml+xml,application/xml;q=0.9,*/*;q=0.8")

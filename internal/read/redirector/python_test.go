@@ -75,3 +75,48 @@ func TestANewProjectIsFoundOnlyAtTheStartOfACommand(t *testing.T) {
 		})
 	}
 }
+
+func TestPipsBuildThatAsksForAPageAgainKeepsItsVersion(t *testing.T) {
+	pip := []string{"User-Agent", "pip/24.0", "Accept", uv[3]}
+	for _, tools := range [][]string{{"app"}, {"b", "app"}} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.replace("1", append(projects, "simple/src/index.html", "src-1.tar.gz")...)
+			s.wantBody("1", "/simple/app/", pip...)
+			s.wantBody("1", "/simple/src/", pip...)
+			s.get("/src-1.tar.gz", pip...)
+			s.replace("2", "simple/app/index.html", "simple/a/index.html")
+			time.Sleep(visit.Pause)
+			for _, name := range append(tools, "a") {
+				s.wantBody("1", "/simple/"+name+"/", pip...)
+			}
+		})
+	}
+}
+
+func TestPipThatPollsASourcePackageMoves(t *testing.T) {
+	pip := []string{"User-Agent", "pip/24.0", "Accept", uv[3]}
+	for tool, commands := range map[string]int{"/simple/b/": 1, "": 4} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.replace("1", append(projects, "app-1.tar.gz")...)
+			s.ShowImmutable("*.tar.gz")
+			settle()
+			var got string
+			for i := range commands + 1 {
+				got = s.get("/simple/app/", pip...).body
+				s.get("/app-1.tar.gz", pip...)
+				if time.Sleep(time.Second); tool != "" {
+					s.get(tool, pip...)
+				}
+				if i == 0 {
+					s.replace("2", "simple/app/index.html")
+				}
+				time.Sleep(visit.Pause)
+			}
+			if got != "2" {
+				t.Errorf("with the tool %q it has version %s", tool, got)
+			}
+		})
+	}
+}

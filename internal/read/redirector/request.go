@@ -97,6 +97,13 @@ func (r *request) isFolder() bool { return r.path == "" || strings.HasSuffix(r.p
 // followsLink reports whether the request is a recursive wget's, after its first.
 func (r *request) followsLink() bool { return r.client == downloader && r.Header["Referer"] != nil }
 
+// startsBuild reports whether pip asks for a source package, whose tools a child of its then installs.
+func (r *request) startsBuild() bool {
+	return r.kind == filename.Package && path.Ext(r.path) != ".whl" && r.isPip()
+}
+
+func (r *request) isPip() bool { return strings.HasPrefix(r.UserAgent(), "pip/") }
+
 func (r *request) isRclone() bool { return strings.HasPrefix(r.UserAgent(), "rclone/") }
 
 func (r *request) isByDownloader() bool { return r.client == carefulClient || r.client == downloader }
@@ -108,7 +115,7 @@ func (r *request) forVisit() visit.Request {
 	// A client that has given up has since asked elsewhere, and this would look like its next command.
 	hungUp := r.HungUp()
 	v := visit.Request{
-		Path: r.path, Looks: browses || hungUp, Opens: r.opens, Follows: r.followsLink(), Syncs: r.isRclone(),
+		Path: r.path, Looks: browses || hungUp, Opens: r.opens, Follows: r.followsLink(), Syncs: r.isRclone(), Builds: r.isPip(),
 		Copies: (r.client == downloader || r.isRclone()) && browses && !hungUp && !r.isHead(),
 	}
 	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())
@@ -147,7 +154,8 @@ func (r *request) mayHideRange() bool {
 	isCurl := strings.HasPrefix(r.UserAgent(), "curl/")
 	isWget := strings.HasPrefix(r.UserAgent(), "Wget/1.") && r.Header["Accept"] != nil                             // scripts that borrow its name may want 200
 	isDirectWget := !r.isProxied() && slices.Contains([]string{"Keep-Alive", "Close"}, r.Header.Get("Connection")) // as wget spells them
-	return r.asksForAll() && (isWget && !isDirectWget || isCurl && (r.isProxied() || !r.ProtoAtLeast(1, 1)))
+	isWget2 := serve.IsWget2(r.Request) && !r.skipsRedirects()
+	return r.asksForAll() && (isWget && !isDirectWget || (isCurl || isWget2) && (r.isProxied() || !r.ProtoAtLeast(1, 1)))
 }
 
 // refusesWholeAsPart reports whether all of a file, as 206, fails the client's resume and suits its new download. Given 200, wget skips what it has.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/read/redirector/peers"
 	"github.com/harborline/slipway/internal/read/redirector/pool"
+	"github.com/harborline/slipway/internal/read/redirector/visit"
 	"github.com/harborline/slipway/internal/serve"
 )
 
@@ -61,6 +62,9 @@ func (t *treeHandler) read(x serve.Exchange, path string) error {
 	}
 	if kind, may := filename.UnlessPacmans(r.path); may && r.isByDownloader() && !t.mayBePacmans(r) {
 		r.setKind(kind)
+	}
+	if r.startsBuild() {
+		defer t.post(r.key, visit.Visit.Building)
 	}
 	inVisit := r.followsLink() || r.kind != filename.HashedIndex && (!r.isPackage() || !t.knowsItsBytes(r))
 	if inVisit || r.client != packageManager {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
@@ -78,6 +79,32 @@ func TestAReaderThatMissedALiftAsksBeforeItRefuses(t *testing.T) {
 		}
 		repo.Origin.Break(nil)
 		repo.TakeDown("content", true)
+		if err := s.CheckOrders(t.Context(), item.Entry); err != nil {
+			t.Errorf("after the lift: %v", err)
+		}
+	})
+}
+
+func TestASilentServerHoldsUpOnlyOneRefusalOfMany(t *testing.T) {
+	simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		well, frozen := repo.NewMirror(), repo.NewMirror()
+		repo.Publish(files{"pkg": "content"}, well, frozen)
+		repo.List(well, frozen)
+		s := pin(t, open(t, repo), 1)
+		item := must(s.Resolve(t.Context(), "pkg"))
+		repo.TakeDown("content", false, well, frozen)
+		s.Listen(t.Context())
+		frozen.Break(hang)
+		began := time.Now()
+		for range 20 {
+			if err := s.CheckOrders(t.Context(), item.Entry); !errors.Is(err, fail.ErrTakenDown) {
+				t.Fatalf("under the order: %v", err)
+			}
+		}
+		if took := time.Since(began); took > 2*time.Second {
+			t.Errorf("they took %v", took)
+		}
+		repo.TakeDown("content", true, well)
 		if err := s.CheckOrders(t.Context(), item.Entry); err != nil {
 			t.Errorf("after the lift: %v", err)
 		}

@@ -59,6 +59,8 @@ type takedowns struct {
 	// failedAt is when no server could back a claim up. A false one then costs a
 	// round of requests only every askAgainAfter.
 	failedAt time.Time
+	// silentAt is when a search for a lift last waited in vain for a silent server. For askAgainAfter, one denial ends the next.
+	silentAt time.Time
 }
 
 func loadTakedowns(path string, transport http.RoundTripper) (*takedowns, error) {
@@ -200,7 +202,7 @@ func (r *Reader) orders(ctx context.Context, servers func() serverset.Set) trust
 	defer t.unlock()
 	claimed := t.heard.Load()
 	if claimed > t.known.Load().Serial && time.Since(t.failedAt) > askAgainAfter {
-		if err := r.fetchTakedowns(ctx, servers()); err != nil && ctx.Err() == nil && !silence.Of(ctx).HasRunOut() {
+		if err := r.fetchTakedowns(ctx, servers(), hedge.Delay); err != nil && ctx.Err() == nil && !silence.Of(ctx).HasRunOut() {
 			t.failedAt = time.Now()
 			t.heard.CompareAndSwap(claimed, 0)
 		}
@@ -210,9 +212,9 @@ func (r *Reader) orders(ctx context.Context, servers func() serverset.Set) trust
 
 // fetchTakedowns adopts the first newer orders that a server gives.
 //
-// Once a server has said that it has none, the others get only [hedge.Delay] more. So a
+// Once a server has said that it has none, the others get only a grace more. So a
 // false claim holds reads up little, and the client gives nothing that server wouldn't.
-func (r *Reader) fetchTakedowns(ctx context.Context, set serverset.Set) error {
+func (r *Reader) fetchTakedowns(ctx context.Context, set serverset.Set, grace time.Duration) error {
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var denied atomic.Bool
@@ -220,7 +222,7 @@ func (r *Reader) fetchTakedowns(ctx context.Context, set serverset.Set) error {
 		orders, err := r.askTakedowns(ctx, c)
 		if errors.Is(err, fail.ErrNotFound) || (err == nil && orders.Serial <= r.takedowns.known.Load().Serial) {
 			if !denied.Swap(true) {
-				time.AfterFunc(hedge.Delay, cancel)
+				time.AfterFunc(grace, cancel)
 			}
 			err = errNoNewerOrders
 		}
@@ -297,14 +299,14 @@ func (s *Session) CheckOrders(ctx context.Context, file manifest.Entry) error {
 		ctx, cancel = context.WithTimeout(ctx, s.patience)
 		defer cancel()
 	}
-	if err := s.askForLift(ctx, file); likely && err != nil && !errors.Is(err, errNoNewerOrders) {
+	if err := s.askForLift(ctx, file, likely); likely && err != nil && !errors.Is(err, errNoNewerOrders) {
 		return fail.As(fail.ErrUnavailable, "no server can say whether takedown %d has been lifted: %v", order.ID, err)
 	}
 	return s.reader.KnownTakedowns().Check(file.Sum)
 }
 
 // askForLift fetches the orders, unless another read has meanwhile found that a file's was lifted.
-func (s *Session) askForLift(ctx context.Context, file manifest.Entry) error {
+func (s *Session) askForLift(ctx context.Context, file manifest.Entry, likely bool) error {
 	r := s.reader
 	ctx, done := r.wait(ctx)
 	defer done()
@@ -315,7 +317,15 @@ func (s *Session) askForLift(ctx context.Context, file manifest.Entry) error {
 	if r.KnownTakedowns().Check(file.Sum) == nil {
 		return nil
 	}
-	return r.fetchTakedowns(ctx, s.servers)
+	if !likely && time.Since(r.takedowns.silentAt) < askAgainAfter {
+		return r.fetchTakedowns(ctx, s.servers, 0)
+	}
+	began := time.Now()
+	err := r.fetchTakedowns(ctx, s.servers, hedge.Delay)
+	if errors.Is(err, errNoNewerOrders) && (ctx.Err() != nil || time.Since(began) >= hedge.Delay) {
+		r.takedowns.silentAt = time.Now()
+	}
+	return err
 }
 
 // noServerGave reports whether a read failed for want of a sound copy, as after an erasure.

@@ -189,6 +189,23 @@ func TestTheServiceMovesOnAsSoonAsItsVersionExpires(t *testing.T) {
 	})
 }
 
+func TestARefreshThatAFastClockDatedEndsInTime(t *testing.T) {
+	var before refreshes
+	file := filepath.Join(t.TempDir(), "refreshes")
+	before.ask("core", []string{"extra"}, false, time.Now().Add(2*time.Hour)) // and is interrupted
+	if err := before.save(file); err != nil {
+		t.Fatal(err)
+	}
+	r, now := loadRefreshes(file), time.Now()
+	for i, want := range []bool{false, true} {
+		now = now.Add(longestRefresh * 2 / 3)
+		if moves := r.ask("core", []string{"extra"}, false, now); moves != want {
+			t.Errorf("refresh %d moves: %v", i, moves)
+		}
+		r.ask("extra", nil, false, now)
+	}
+}
+
 func TestARefreshThatLeavesASourceOutPutsNoLaterOneOutOfStep(t *testing.T) {
 	later := map[string][]string{"testing": {"core", "extra"}, "core": {"extra"}}
 	var r refreshes

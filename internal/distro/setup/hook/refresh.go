@@ -63,6 +63,9 @@ func loadRefreshes(file string) *refreshes {
 	if durable.ReadJSON(file, &r) != nil {
 		return &refreshes{}
 	}
+	if now := time.Now(); r.Chosen.After(now) { // the clock has been set back
+		r.Chosen, r.Met = now, now
+	}
 	return &r
 }
 

@@ -34,7 +34,7 @@ func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int,
 		return force
 	case t.standsFor(r):
 		return stay
-	case rested && len(others) == 0:
+	case rested && len(others) == 0 && !t.Rounds.mayBeChilds(r, quiet):
 		return move
 	case polls && inTurn,
 		t.Rounds.Due && t.holdsAnother(r),

@@ -35,6 +35,8 @@ type Request struct {
 	compares bool
 	// Opens says that it is the first on its connection, of a client that keeps its connections until its command ends, as uv does.
 	Opens bool
+	// Builds says that after a source package the client starts a child, which may ask for pages that its parent keeps, as pip does.
+	Builds bool
 	// Continues says that the request is known to be in the middle of a command, so that it moves nothing.
 	Continues bool
 	// Overlaps says that the client may ask for several entry points at once. Any other asks for each in turn.

@@ -20,7 +20,7 @@ type Rounds struct {
 	Turns []Turn `json:"turns,omitempty"`
 	// First stands for the entry point at which the visit began, and so a command.
 	First uint32 `json:"first,omitempty"`
-	// Listed says that a list has been sent since the last turn.
+	// Listed says that a list has been sent, or a source package asked for, since the last turn.
 	Listed bool `json:"listed,omitempty"`
 	// Together says that the client asked for several at once, when a request was last held.
 	Together bool `json:"together,omitempty"`
@@ -76,12 +76,13 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 		seen = max(seen, turn.Company)
 	}
 	inTurn = seen == alone || seen == unseen && !r.Overlaps
+	paused := quiet >= Pause && !o.mayBeChilds(r, quiet)
 	// A client that never overlaps its requests needs only one round, if that stood apart and had no pause.
-	if name == o.First && inTurn && !r.Overlaps && quiet >= Pause && isUnbroken(round) && (len(round) == len(o.Turns) || round[0].Gap >= Moment) {
+	if name == o.First && inTurn && !r.Overlaps && paused && isUnbroken(round) && (len(round) == len(o.Turns) || round[0].Gap >= Moment) {
 		return true, true
 	}
 	// A script may ask for a file twice, as for the sums after each download.
-	if name == o.First && r.Role != Entry && quiet >= Pause {
+	if name == o.First && r.Role != Entry && paused {
 		run := o.Turns[max(lastIndexFunc(o.Turns, func(t Turn) bool { return t.Gap >= Moment }), 0):]
 		if len(run) > 0 && run[0].Name == name && !slices.ContainsFunc(run, func(t Turn) bool { return t.Failed }) {
 			return true, true
@@ -227,6 +228,12 @@ func (o *Rounds) add(r Request, quiet time.Duration, seen company, prompted bool
 		o.Turns = recent
 	}
 	o.Turns = o.Turns[max(len(o.Turns)-maxTurns, 0):]
+}
+
+// mayBeChilds reports whether a request is the first after a source package, or follows that one with no [Pause].
+func (o Rounds) mayBeChilds(r Request, quiet time.Duration) bool {
+	run := o.Turns[max(lastIndexFunc(o.Turns, func(t Turn) bool { return t.Gap >= Pause }), 0):]
+	return r.Builds && (o.Listed || quiet < Pause && slices.ContainsFunc(run, func(t Turn) bool { return t.AfterList }))
 }
 
 // FollowPause reports whether the last turn did.

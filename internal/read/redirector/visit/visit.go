@@ -186,6 +186,12 @@ func (v Visit) Sent(path string, whole bool, now time.Time) Visit {
 	return v
 }
 
+// Building returns the visit after its client has asked for a source package.
+func (v Visit) Building() Visit {
+	v.Rounds.Listed = true
+	return v
+}
+
 // Proxied returns the visit after a proxy has taken in so many bytes of an index. When the client has them all can't be seen.
 func (v Visit) Proxied(bytes int64, now time.Time) Visit {
 	if v.Lasts(now) {
