@@ -85,7 +85,7 @@ func (p *Publisher) headHas(ctx context.Context, d *draft, from control.StageRev
 	}
 	outcome, err := p.Origin.Publish(ctx, control.Request{
 		ID: ticket.ID, Scope: d.request.Scope, Sync: d.request.Sync, Intent: intent, Stage: d.request.Stage, FromStage: from,
-		DryRun: true, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true,
+		DryRun: true, Overwrite: true, AllowMassDelete: true, AllowOlderIndex: true, AllowUndo: true,
 	}, p.changes(d.edits))
 	if p.Copies != nil && errors.Is(err, fail.ErrNotFound) { // as after a move, so this can only be a retry
 		return true, nil

@@ -358,6 +358,24 @@ func TestALandingsRetrySaysThatItsStageHasGrown(t *testing.T) {
 	}
 }
 
+func TestARevertedAdditionsRetryNamesItsRevision(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	u, other := r.user(t), r.user(t)
+	other.mustTar("a=")
+	_, err := u.tar(makeTar(t, "b="), toStage("s"), failing(loseReply))
+	wantUnknown(t, err)
+	landed, err := other.tar(makeTar(t, "index="), landingStage("s"))
+	check(t, err)
+	_, err = other.revert(landed.Version)
+	check(t, err)
+	if _, err := u.tar(makeTar(t, "b="), toStage("s")); err == nil || !strings.Contains(err.Error(), "already published these changes, as stage s@1") {
+		t.Errorf("got %v", err)
+	}
+	_, err = u.tar(makeTar(t, "b="), toStage("s"), named("anew")) // as it advises
+	check(t, err)
+}
+
 func TestASyncThatExcludesLessIsNotTakenForARetry(t *testing.T) {
 	t.Parallel()
 	u := newRig(t).user(t)

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -61,9 +62,16 @@ func (a *actor) persist(ctx context.Context, stdin []byte, args ...string) verdi
 
 func (a *actor) untilDecided(ctx context.Context, run func() verdict) verdict {
 	start := a.Recorder.Now()
+	var failure string // the last, since a run that the workload's end kills has none
 	for {
-		if v := run(); v.decided() || !a.rest(ctx, 100*time.Millisecond) {
-			v.span.Start = start
+		v := run()
+		v.span.Start = start
+		if v.decided() {
+			return v
+		}
+		failure = cmp.Or(v.failure, failure)
+		if !a.rest(ctx, 100*time.Millisecond) {
+			v.failure = failure
 			return v
 		}
 	}
