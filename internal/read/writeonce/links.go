@@ -118,11 +118,13 @@ func (l *Ledger) checkReplaced(ctx context.Context, tree manifest.Tree, link str
 // It takes the paths of the symlinks that lead to the change.
 func CheckBehind(ctx context.Context, before, after manifest.Tree, past Tombstones, links iter.Seq[string]) error {
 	l := NewLedger(Patterns{}, past)
+	unmarked := unmarkedPaths
 	for link := range links {
-		if !l.wasFolder(link, nil) {
-			continue
+		room := &unmarked
+		if l.wasFolder(link, nil) {
+			room = new(math.MaxInt)
 		}
-		if err := l.checkGiven(ctx, before, after, link, new(math.MaxInt)); err != nil {
+		if err := l.checkGiven(ctx, before, after, link, room); err != nil {
 			return err
 		}
 	}

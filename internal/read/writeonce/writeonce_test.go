@@ -170,12 +170,28 @@ func TestASymlinkRewritesNoPathWhoseFolderWentWithNoMark(t *testing.T) {
 	})
 }
 
-func TestKnownNoLaterFileTakesAPathWhoseFolderWentWithNoMark(t *testing.T) {
+func TestNoLaterFileTakesAPathWhoseFolderWentWithNoMark(t *testing.T) {
 	simulate(t, testrepo.Files{"43": "-> 44", "44/README": ""}, func(a *archive) {
 		past := a.past.With([]checkpoint.Tombstone{{Path: checkpoint.HashPath("43/net.iso"), Sum: object.Sum([]byte("1"))}}, nil)
-		before := a.Tree(a.Head)
+		for _, content := range []string{"1", "2"} {
+			before := a.Tree(a.Head)
+			err := CheckBehind(a.t.Context(), before, a.Tree(a.Publish(testrepo.Files{"44/net.iso": content})), past, slices.Values([]string{"43"}))
+			if _, refused := errors.AsType[*RewriteError](err); refused != (content == "2") {
+				t.Errorf("%q gives %v", content, err)
+			}
+		}
+	})
+}
+
+func TestKnownALinkToManyPathsRewritesNoneWhoseFolderWentWithNoMark(t *testing.T) {
+	respin := testrepo.Files{"44/net.iso": "2"}
+	for i := range unmarkedPaths {
+		respin[fmt.Sprint("44/a/", i)] = ""
+	}
+	simulate(t, respin, func(a *archive) {
+		a.past = a.past.With([]checkpoint.Tombstone{{Path: checkpoint.HashPath("43/net.iso"), Sum: object.Sum([]byte("1"))}}, nil)
 		var fault error
-		if CheckBehind(a.t.Context(), before, a.Tree(a.Publish(testrepo.Files{"44/net.iso": "2"})), past, slices.Values([]string{"43"})) == nil {
+		if a.publish(testrepo.Files{"43": "-> 44"}) == nil {
 			fault = errors.New("it lands")
 		}
 		testbug.Known(a.t, "folder-deleted-before-the-upgrade-lets-a-symlink-rewrite-a-write-once-path", fault)
