@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/protocol/control"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 )
 
@@ -76,5 +77,30 @@ func TestManyNewFoldersAreNotLookedUpInEveryVersion(t *testing.T) {
 		if old := cost("src/b%d/recipe"); old > 2*young {
 			t.Errorf("it made %d allocations on a new origin, and %d after 100 versions", young, old)
 		}
+	})
+}
+
+func TestKnownKeepTimesCostsNoMoreBesideALongAuditLog(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Retention: time.Minute}, func(t *testing.T, c *testcluster.Cluster) {
+		client := c.Client(c.AdminKey)
+		cost := func(folder string, keepTimes bool) uint64 {
+			return allocations(func() {
+				_, err := change{Request: request{KeepTimes: keepTimes}, Files: files{folder + "/file": "new"}}.Send(t.Context(), client)
+				check(t, err)
+			})
+		}
+		const logged = 30_000
+		many := files{}
+		for i := range logged {
+			many[fmt.Sprint("old/", i)] = ""
+		}
+		c.Publish(many)
+		c.Publish(files{"news": "so that the first version expires"})
+		time.Sleep(5 * time.Minute)
+		var fault error
+		if plain, kept := min(cost("a", false), cost("b", false)), cost("c", true); kept > plain+logged/4 {
+			fault = fmt.Errorf("after %d changed paths it made %d allocations, and a plain publish %d", logged, kept, plain)
+		}
+		testbug.Known(t, "keep-times-reads-the-whole-audit-log", fault)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -89,5 +90,27 @@ func TestALargeStageThatIsIdleStaysReadyAndKeepsNoExpiredFile(t *testing.T) {
 				t.Errorf("%s has %q", path, got)
 			}
 		}
+	})
+}
+
+func TestKnownNoTakeOutOfADeletionMakesAnAdditionReadEveryRevision(t *testing.T) {
+	t.Parallel()
+	var reads atomic.Int64
+	testcluster.Simulate(t, testcluster.Options{FS: countingReads(&reads)}, func(t *testing.T, c *cluster) {
+		const jobs = 100
+		client := c.Client(c.AdminKey)
+		c.Publish(files{"deleted": "old", "kept": "old"})
+		testrepo.Must(change{Request: request{Stage: "s", Overwrite: true, AllowMassDelete: true}, Delete: []string{"deleted"}}.Send(t.Context(), client))
+		for i := range jobs {
+			stageFiles(t, client, "s", files{fmt.Sprint("pool/", i): fmt.Sprint(i)})
+		}
+		before := reads.Load()
+		testrepo.Must(takeOut("s", "deleted").Send(t.Context(), client))
+		stageFiles(t, client, "s", files{"next": "next"})
+		var fault error
+		if made := reads.Load() - before; made >= jobs/2 {
+			fault = fmt.Errorf("it and the next addition read the packs %d times, for %d revisions", made, jobs)
+		}
+		testbug.Known(t, "take-out-reads-every-revision", fault)
 	})
 }

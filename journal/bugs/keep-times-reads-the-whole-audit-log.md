@@ -8,6 +8,6 @@ State: open
 
 **Cause.** Once a version has expired, only the audit log says whether a folder has ever had files.
 
-**Fix.** None was tried.
+**Fix.** None was tried. It needs an index of the folders that were ever filled, which is a new stored format; one in the leader's memory would still be read after each election.
 
-**Test.** None: `slipway-lab age` prints the time.
+**Test.** `TestKnownKeepTimesCostsNoMoreBesideALongAuditLog` counts allocations: 120,000 after 30,000 changed paths, where a plain publish makes 2,200. `slipway-lab age` prints the time.

@@ -20,3 +20,4 @@ It failed at first on four of them: the take-out of a new file had always left i
 
 **What remains.** `stage remove` itself reads every revision, though without the stage's lock. Additions still wait after the take-out of a deletion, of a folder that the head has, or of over 10,000 files; after `stage drop --revoked`; and after a fix that deletes a folder which the stage names.
 An index by path would not end that wait: reading 50,000 revisions takes 0.55 s of the 3 s, and the rest is presumably laying them over the head.
+`TestKnownNoTakeOutOfADeletionMakesAnAdditionReadEveryRevision` counts 226 reads for 100 revisions.
