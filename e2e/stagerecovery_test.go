@@ -128,7 +128,7 @@ func TestAJobThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) 
 func TestADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) {
 	const recovered = "--base 1000000001 --state other"
 	d := newDisaster(t)
-	for i, step := range []string{"mkdir out; touch out/old out/older out/oldest; slipway publish out --base 1", "slipway publish --delete old --delete older --base 2", "slipway revert 3"} {
+	for i, step := range []string{"mkdir out; touch out/old out/older out/oldest out/SHA256SUMS out/kept out/more; slipway publish out --base 1", "slipway publish --delete old --delete older --delete SHA256SUMS --base 2", "slipway revert 3"} {
 		d.sh("%s", step)
 		d.awaitLatest(d.mirror, i+2)
 	}
@@ -137,26 +137,28 @@ func TestADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testin
 	d.origin.Nodes[0].Start()
 	d.wantExit(2, "would undo the revert", "slipway publish --delete old "+recovered)
 	d.wantExit(2, "would undo the revert", "mkdir logs; touch logs/2.log; slipway publish logs --delete old "+recovered)
+	d.wantExit(2, "would undo the revert", "slipway publish --delete SHA256SUMS "+recovered)
 	d.sh("mkdir next; touch next/new; slipway publish next --delete old " + recovered)
 	d.sh("slipway publish --delete older --allow-undo " + recovered)
-	d.sh("slipway revert $(slipway publish --delete oldest %[1]s); slipway publish --delete oldest --delete new --base 1000000005", recovered)
+	d.sh("slipway revert $(slipway publish --delete oldest --delete new --base 1000000003); slipway publish --delete new --base 1000000005; slipway publish --delete oldest --base 1000000005")
 }
 
 func TestAJobWhoseVersionNoServerHasUndoesNoRevertWhenItIsRunAgain(t *testing.T) {
 	const put = "put() { mkdir $1; echo $2 >$1/$3; slipway publish $1 --overwrite --state $1.state $4; }; "
 	d := newDisaster(t)
 	d.stopMirror()
-	d.sh(rerunScripts + put + "slipway grant publisher ci -o ci.key; named 1 1 job; plain job 2; put a bad SHA256SUMS; slipway revert --to 1")
-	d.sh("rm -r mirror") // so that it has only the newest
+	d.sh(rerunScripts + put + "slipway grant publisher ci -o ci.key; named 1 1 job; plain job 2; put a bad SHA256SUMS; put a2 bad iso; slipway revert --to 1")
+	d.sh(put + "for n in $(seq 9); do put build$n $n iso; done") // so its stamp is at least 8 s past the revert's
+	d.sh("rm -r mirror")                                         // so that it has only the newest
 	d.startMirror()
-	d.awaitLatest(d.mirror, 5)
+	d.awaitLatest(d.mirror, 15)
 	d.loseDisk()
-	d.recover(true, "holds the content of version 5", "--mirror http://"+d.mirror)
+	d.recover(true, "holds the content of version 15", "--mirror http://"+d.mirror)
 	d.origin.Nodes[0].Start()
 	d.sh("slipway grant resume ci")
 	d.wantExit(2, "would undo the revert", rerunScripts+"named 2 1000000001 job")
 	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 1000000001")
-	d.sh(put + "put b new SHA256SUMS; put c new other; put d mended job --allow-undo; put e later job")
+	d.sh(put + "put build10 10 iso; put b new SHA256SUMS; put c new other; put d mended job --allow-undo; put e later job")
 }
 
 func TestAJobFromBeforeARecoveryUndoesNoLaterRevert(t *testing.T) {

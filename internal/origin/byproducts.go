@@ -10,11 +10,14 @@ import (
 )
 
 var (
-	listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)(\.(txt|json|md5|sha\d*|asc|gpg|sig|sign))*$`)
+	// listOfHashes matches one with any version, compression and signature, but not checksum.sh.
+	listOfHashes = regexp.MustCompile(`(?i)(sums|checksum)([-_.](v?\d\w*|txt|json|md5|sha\d*|asc|gpg|\w*sig|sign|sigstore|bundle|pem|crt|cert|gz|xz|bz2|zst))*$|checksum\.sha\d+-[^/]*$`)
 	aLog         = regexp.MustCompile(`(?i)(^|[^a-z])logs?([^a-z0-9]|$)`)
-	pipsPage     = regexp.MustCompile(`(^|/)simple/([^/]+/)?index\.(html|json)$`)
-	// otherIndex matches those of Helm, opkg, R and a flat apt repository.
-	otherIndex = regexp.MustCompile(`(^|/)(index\.yaml|Packages\.(manifest|filelist|stamps)|PACKAGES(\.gz|\.rds)?|Contents-[\w-]+(\.gz|\.xz)?)$`)
+	pipsPage     = regexp.MustCompile(`(^|/)simple/([^/]+/)?index\.(v1_)?(html|json)$`)
+	// otherIndex matches those of Helm, opkg, apk 3, FreeBSD, R and a flat apt repository.
+	otherIndex = regexp.MustCompile(`(^|/)(index\.yaml|Packages\.(manifest|filelist|stamps)|packages\.adb|packagesite\.\w+|PACKAGES(\.gz|\.rds)?|Contents-[\w-]+(\.gz|\.xz)?|(Packages|Sources)\.diff/Index)$`)
+	// apksIndex matches those of OpenWrt and F-Droid.
+	apksIndex = regexp.MustCompile(`(^|/)index(-v\d)?\.(json|jar|xml)$`)
 )
 
 // byProducts are the paths of a reverted version that other jobs with its id may change: package managers' indexes and
@@ -22,12 +25,13 @@ var (
 type byProducts struct {
 	reverted, after manifest.Tree
 	// These say what the reverted version brought. An archive may be a package, or the run's own artifact.
-	hadPackage, hadArchive, hadPacmans bool
+	hadPackage, hadArchive, hadPacmans, hadApk bool
 }
 
 // note takes each path of the reverted version.
 func (b *byProducts) note(file string) {
 	b.hadPacmans = b.hadPacmans || filename.IsPacmans(path.Base(file))
+	b.hadApk = b.hadApk || path.Ext(file) == ".apk" || path.Ext(file) == ".ipk"
 	if !b.hadPackage && filename.KindOf(file) == filename.Package {
 		b.hadPackage = filename.IsBuilt(file)
 		b.hadArchive = b.hadArchive || b.hadPackage || !aLog.MatchString(file)
@@ -47,7 +51,7 @@ func (b *byProducts) include(ctx context.Context, c manifest.Change) (bool, erro
 	if was, err := b.reverted.Find(ctx, c.Path); err != nil || was.Same(c.New) || (c.Old.Kind == manifest.Absent && !b.hadArchive) {
 		return false, err
 	}
-	if isIndex || (!filename.IsVersioned(c.Path) && listOfHashes.MatchString(c.Path)) {
+	if isIndex || (!filename.IsVersioned(c.Path) && listOfHashes.MatchString(c.Path)) || (b.hadApk && apksIndex.MatchString(c.Path)) {
 		return true, nil
 	}
 	if b.hadPackage && path.Base(c.Path) == "index.html" {
@@ -68,5 +72,6 @@ func (b *byProducts) isCondaFolder(ctx context.Context, folder string) (bool, er
 
 // mayBeByProduct goes by a name alone.
 func mayBeByProduct(file string) bool {
-	return filename.IsRewritten(file) || pipsPage.MatchString(file) || otherIndex.MatchString(file) || listOfHashes.MatchString(file)
+	_, mayBeOthers := filename.UnlessPacmans(file)
+	return (filename.IsRewritten(file) && !mayBeOthers) || pipsPage.MatchString(file) || otherIndex.MatchString(file) || listOfHashes.MatchString(file)
 }

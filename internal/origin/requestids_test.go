@@ -204,7 +204,9 @@ func TestASiblingOfARevertedJobRewritesItsPackageManagersIndexes(t *testing.T) {
 	}{
 		"pacman": {"log-1-any.pkg.tar.zst", "other-1-any.pkg.tar.zst", nil, []string{"core.db.tar.gz.old"}},
 		"Helm":   {"index-1.0.tgz", "other-1.0.tgz", []string{"index.yaml"}, nil},
-		"opkg":   {"a_1_all.ipk", "b_1_all.ipk", []string{"Packages.manifest", "Contents-all.gz"}, nil},
+		"opkg":   {"a_1_all.ipk", "b_1_all.ipk", []string{"Packages.manifest", "Contents-all.gz", "index.json"}, nil},
+		"others": {"a-1.apk", "b-1.apk", []string{"packages.adb", "Packages.diff/Index", "simple/index.v1_json"}, nil},
+		"signed": {"a-1.tgz", "b-1.tgz", []string{"SHA256SUMS.minisig", "checksums.txt.sigstore.json", "sha256sums-1.2.txt", "CHECKSUM.SHA256-BSD-1.2", "md5sums.gz"}, nil},
 		"conda":  {"noarch/a-1-0.conda", "noarch/b-1-0.conda", []string{"index.html", "noarch/index.html"}, nil},
 		"sdists": {"packages/a-1.0.tar.gz", "packages/b-1.0.tar.gz", []string{"simple/index.html"}, nil},
 		"wheels": {"simple/a/a-1-py3-none-win32.whl", "simple/a/a-1-py3-none-linux_x86_64.whl", []string{"simple/a/index.html"}, []string{"simple/index.html"}},

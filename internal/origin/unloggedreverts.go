@@ -3,7 +3,9 @@ package origin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
@@ -27,6 +29,8 @@ type unloggedReverts struct {
 	last     uint64
 	// keptAt is the latest [state.State.KeptAt] of those.
 	keptAt int64
+	// undid caches [publication.undidUnlogged].
+	undid sync.Map
 }
 
 func (p *publication) unloggedReverts() *unloggedReverts {
@@ -96,7 +100,7 @@ func (p *publication) refuseUnloggedRerun(ctx context.Context, before, after obj
 func (p *publication) findUndone(ctx context.Context, reverts *unloggedReverts, c manifest.Change) uint64 {
 	for _, listed := range []uint64{checkpoint.ShortHash(c.Path), checkpoint.AnyPath} {
 		for _, version := range reverts.versions[listed] {
-			if p.undoes(ctx, version, listed != checkpoint.AnyPath, c) {
+			if p.undoes(ctx, reverts, version, listed != checkpoint.AnyPath, c) {
 				return version
 			}
 		}
@@ -105,37 +109,69 @@ func (p *publication) findUndone(ctx context.Context, reverts *unloggedReverts, 
 }
 
 // undoes reports whether a change may repeat an unlogged one that a version reverted. A large revert's paths aren't listed.
-func (p *publication) undoes(ctx context.Context, version uint64, listed bool, c manifest.Change) bool {
+func (p *publication) undoes(ctx context.Context, reverts *unloggedReverts, version uint64, listed bool, c manifest.Change) bool {
 	taken, known := p.findRetained(ctx, version-1, c.Path)
 	if !known {
-		keptAt := view(p.replica, func(s *state.State) int64 { return s.KeptAt(version) })
-		return listed && state.InLateWindow(keptAt, time.Unix(p.now(), 0)) && c.Old.Stamp <= keptAt && p.isFirstChange(ctx, version, c)
+		return listed && p.mayHaveLeft(version, c.Old) && p.isFirstChange(ctx, version, c)
 	}
 	left, known := p.findRetained(ctx, version, c.Path)
-	if (known && left.Same(taken)) || !p.wasUnlogged(ctx, version, c.Path, taken) {
+	switch {
+	case known && left.Same(taken):
 		return false
-	}
-	if taken.Same(c.New) && c.New.Kind != manifest.Absent {
+	case taken.Kind == manifest.Absent:
+		if !p.undidUnlogged(ctx, reverts, version) {
+			return false
+		}
+	case taken.Stamp > view(p.replica, (*state.State).UnloggedUntil):
+		return false
+	case taken.Same(c.New):
 		return true
 	}
 	mayBeRebuilt := p.shared != "" // in which case only its id would have told it from a mended file
 	return (listed || known) && (taken.Same(c.New) || mayBeRebuilt) && p.isFirstChange(ctx, version, c)
 }
 
-// wasUnlogged reports whether what a version took away from a path, which may be its absence, came before the log began again.
-func (p *publication) wasUnlogged(ctx context.Context, version uint64, path string, taken manifest.Entry) bool {
-	if taken.Kind != manifest.Absent {
-		return taken.Stamp <= view(p.replica, (*state.State).UnloggedUntil)
-	}
-	end := view(p.replica, (*state.State).UnloggedEnd)
-	then, _ := p.findRetained(ctx, end, path)
-	return version <= end || then.Kind == manifest.Absent
+// stampsAhead is how many seconds a version's stamp is past its date, except in a long burst.
+const stampsAhead = 5
+
+// mayHaveLeft reports whether a recovery has lately kept an unlogged revert, and an entry is no newer than that revert.
+func (p *publication) mayHaveLeft(version uint64, entry manifest.Entry) bool {
+	now := time.Unix(p.now(), 0)
+	return view(p.replica, func(s *state.State) bool {
+		date, dated := s.Checkpoint().Date(version)
+		latest := date.Unix + date.Slack + stampsAhead
+		if root, retained := s.Root(version); retained {
+			latest, dated = root.Stamp, true
+		}
+		return state.InLateWindow(s.KeptAt(version), now) && dated && entry.Stamp <= latest
+	})
 }
 
-// isFirstChange reports whether a change finds its path as a version left it, as far as is known. None of an index counts, since all publishers need that.
+// undidUnlogged reports whether a revert reached back to before the log began again. A deletion leaves no stamp to tell that by.
+func (p *publication) undidUnlogged(ctx context.Context, reverts *unloggedReverts, version uint64) bool {
+	end := view(p.replica, (*state.State).UnloggedEnd)
+	if version <= end {
+		return true
+	}
+	if undid, known := reverts.undid.Load(version); known {
+		return undid == true
+	}
+	act, _ := p.findRecorded(ctx, version)
+	if act == nil { // the log can't say
+		return true
+	}
+	var how string
+	var number uint64
+	_, _ = fmt.Sscan(act.Subject, &how, &number) // or it is 0
+	undid := number < end || (number == end && how == "of")
+	reverts.undid.Store(version, undid)
+	return undid
+}
+
+// isFirstChange reports whether a change finds its path as a version left it, as far as is known. No rewriting of an index counts, since all publishers need that.
 func (p *publication) isFirstChange(ctx context.Context, version uint64, c manifest.Change) bool {
 	left, known := p.findRetained(ctx, view(p.replica, func(s *state.State) uint64 { return s.RetainedFrom(version) }), c.Path)
-	return known && left.Same(c.Old) && !mayBeByProduct(c.Path)
+	return known && left.Same(c.Old) && (c.New.Kind == manifest.Absent || !mayBeByProduct(c.Path))
 }
 
 // wasUndone reports whether a change may touch what has been reverted of an earlier request. A large revert's trees tell, if they are kept.

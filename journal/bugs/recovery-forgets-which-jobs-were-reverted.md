@@ -36,7 +36,7 @@ Three reruns still landed. We had argued that a deletion "looks like any new one
 | Under a job's key, with other paths and rebuilt bytes | It is the first change of a reverted path. Only its id could have told it from a mend. |
 | The version before the revert is on no server | It is the first change of a path that the checkpoint lists, within a week of the recovery. |
 
-To refuse every change of those paths had been rejected, since one reverted index would stop all its publishers. So indexes and lists of hashes don't count here, and one publish with `--allow-undo` frees a path for everybody.
+To refuse every change of those paths had been rejected, since one reverted index would stop all its publishers. So the rewriting of indexes and lists of hashes doesn't count here, and one publish with `--allow-undo` frees a path for everybody.
 
 **Tests.** `TestADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain`, which was the expected failure, `TestAJobWhoseVersionNoServerHasUndoesNoRevertWhenItIsRunAgain`, and a rebuilt rerun in the test above. Each failed before.
 `TestARecoveryHoldsALargeRevertAgainstItsOwnJobAlone` turned out to make one file, not 101, since `sh` has no `{1..101}`. It passes with 101.
