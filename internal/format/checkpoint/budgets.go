@@ -15,7 +15,7 @@ const (
 
 var budgetLimits = [budgets]uint64{ForTombstones: 10 << 20, ForSuiteDates: 1 << 20, ForGrants: 3 << 20, ForWarrants: 4 << 20}
 
-// budgeted bounds them all. It binds only in a checkpoint from release 0.8.0, where one kind could take the others' room.
+// budgeted bounds them all. It binds once one kind has taken the others' room, as any could in release 0.8.0.
 const budgeted = 18 << 20
 
 // Limit is in bytes.
@@ -41,11 +41,16 @@ func (c *Checkpoint) Used(b Budget) uint64 {
 	if c == nil {
 		return 0
 	}
+	return max(c.used[b], b.Limit()-min(b.Limit(), c.Unused()))
+}
+
+// Unused returns the room that all the budgets have together.
+func (c *Checkpoint) Unused() uint64 {
 	var all uint64
-	for _, used := range c.used {
+	for _, used := range c.usedAfter(nil) {
 		all += used
 	}
-	return max(c.used[b], b.Limit()-min(b.Limit(), budgeted-min(all, budgeted)))
+	return budgeted - min(all, budgeted)
 }
 
 // usedAfter returns the size of each budget's records, after some changes.

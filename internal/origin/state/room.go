@@ -11,21 +11,25 @@ type claim struct {
 	quarters uint64
 	// ofWhole is the limit on the whole checkpoint that stood for that before [Version9].
 	ofWhole uint64
+	// borrows says that it may go past its budget while all of them together have more than leaves free.
+	// Release 0.8.0 may have overfilled any, and no record can be deleted.
+	borrows bool
+	leaves  uint64
 }
 
 var (
-	anyGrant        = claim{checkpoint.ForGrants, 4, checkpoint.MaxSize / 2}
-	registrarsGrant = claim{checkpoint.ForGrants, 3, checkpoint.MaxSize / 4} // which leaves the admin some
-	anyWarrant      = claim{checkpoint.ForWarrants, 4, checkpoint.MaxSize * 3 / 4}
+	anyGrant        = claim{budget: checkpoint.ForGrants, quarters: 4, ofWhole: checkpoint.MaxSize / 2, borrows: true, leaves: checkpoint.ForWarrants.Limit()}
+	registrarsGrant = claim{budget: checkpoint.ForGrants, quarters: 3, ofWhole: checkpoint.MaxSize / 4} // which leaves the admin some
+	anyWarrant      = claim{budget: checkpoint.ForWarrants, quarters: 4, ofWhole: checkpoint.MaxSize * 3 / 4, borrows: true}
 	// A pipeline may revoke a key that expires for each job, and must leave room for takedowns' warrants.
-	briefWarrant = claim{checkpoint.ForWarrants, 3, checkpoint.MaxSize * 3 / 8}
+	briefWarrant = claim{budget: checkpoint.ForWarrants, quarters: 3, ofWhole: checkpoint.MaxSize * 3 / 8}
 )
 
 func (s *State) hasRoomFor(c claim) bool {
 	if !s.AtVersion9() {
 		return s.checkpoint.Signed().Size <= c.ofWhole
 	}
-	return s.checkpoint.Used(c.budget) < c.budget.Limit()*c.quarters/4
+	return s.checkpoint.Used(c.budget) < c.budget.Limit()*c.quarters/4 || (c.borrows && s.checkpoint.Unused() > c.leaves)
 }
 
 // roomForPaths is the size up to which the whole checkpoint took new paths before [Version9].

@@ -42,6 +42,53 @@ func TestAFullBudgetStopsNoOther(t *testing.T) {
 	}
 }
 
+func TestTheAdminHasRoomInABudgetThatAnEarlierReleaseOverfilled(t *testing.T) {
+	f := newFixture(t)
+	owner, registrar := newWarrantor(credential.Admin, "admin"), newWarrantor(credential.Registrar, "team")
+	f.must(f.change(admin, ""))
+	f.must(Command{By: admin, Grant: &control.Grant{Name: registrar.Name, Role: registrar.Role, Key: registrar.Key}})
+	inherit := func(from, to int) {
+		draft, warrant := f.nextCheckpoint(), owner.sign(object.ID{})
+		for i := from; i < to; i++ {
+			warrant.Subject = object.Sum(fmt.Append(nil, i))
+			draft.AddWarrant(warrant)
+			if from == 0 {
+				draft.SetGrant(checkpoint.Grant{Key: checkpoint.HashKey(fmt.Sprint(i)), Name: fmt.Sprintf("%064d", i), Role: string(credential.Mirror)})
+			}
+		}
+		var err error
+		f.checkpoint, err = draft.Sign(f.chain, f.signer)
+		check(t, err)
+	}
+	grant := func(by credential.Identity, name string) error {
+		return f.do(Command{By: by, Grant: &control.Grant{Name: name, Role: credential.Mirror, Key: object.Sum([]byte(name)).String()}}).Err
+	}
+	signs := func(content string) bool {
+		subject := f.order(content)
+		f.do(owner.countersign(subject))
+		_, kept := f.checkpoint.Warrant(subject)
+		return kept
+	}
+
+	inherit(0, 35_000)
+	for _, b := range []checkpoint.Budget{checkpoint.ForGrants, checkpoint.ForWarrants} {
+		if f.checkpoint.Used(b) < b.Limit() {
+			t.Fatalf("budget %d has room", b)
+		}
+	}
+	if !signs("first") || grant(admin, "a") != nil || grant(registrar.Identity, "b") == nil {
+		t.Error("the admin, and nobody else, must have the room that the other budgets leave")
+	}
+	inherit(35_000, 100_000)
+	if !signs("second") || grant(admin, "c") == nil {
+		t.Error("the last room must go to warrants")
+	}
+	inherit(100_000, 120_000)
+	if signs("third") {
+		t.Error("the budgets have passed their sum")
+	}
+}
+
 func TestSuitesNeverRunOutOfRoom(t *testing.T) {
 	f := newFixture(t)
 	const count, atOnce = 120_000, 20_000
