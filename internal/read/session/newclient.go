@@ -55,16 +55,30 @@ func (r *Reader) mirrorsOffer(ctx context.Context, set serverset.Set, replies []
 		return best, mirrors
 	}
 	// A mirror that knows of a later version has no heartbeat for its own. The next version's stamp tells instead.
+	ctx, cancel := context.WithTimeout(ctx, 2*originWait)
+	defer cancel()
 	next := newest.root
 	if next.Version > best.root.Version+1 {
-		ctx, cancel := context.WithTimeout(ctx, 2*originWait)
-		defer cancel()
 		next, _, _ = hedge.First(ctx, hedge.Waves(holders, 1), r.askRoot(best.root.Version+1)) // the zero root is not fresh
 	}
-	if !(offer{root: next}).fresh() {
+	if !(offer{root: next}).fresh() && !r.isRecentDespiteStamp(ctx, next, holders) {
 		return offer{}, nil
 	}
 	return best, mirrors
+}
+
+// isRecentDespiteStamp reports whether a root that a burst has stamped far ahead was published within [staleAfter].
+// Only the checkpoint tells, which is large, but less so than the packages that would otherwise come from the origin.
+func (r *Reader) isRecentDespiteStamp(ctx context.Context, root trust.SignedRoot, holders []*wire.Client) bool {
+	if time.Until(time.Unix(root.Stamp, 0)) < staleAfter {
+		return false
+	}
+	signed, err := r.fetchCheckpoint(ctx, holders[0])
+	if err != nil {
+		return false
+	}
+	date, found := signed.Date(root.Version)
+	return found && time.Since(time.Unix(date.Unix, 0)).Abs() < staleAfter
 }
 
 // shunsOrigin reports whether the client may ask the origin but can name none of its nodes to a stock tool.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborline/slipway/internal/format/checkpoint"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
@@ -132,6 +133,23 @@ func TestAStockToolIsGivenTheMirrorsVersionForTenMinutes(t *testing.T) {
 					t.Errorf("the mirror comes first: %v; the log has %q", onMirror, &log)
 				}
 			})
+		})
+	}
+}
+
+func TestAStockToolIsGivenTheMirrorsVersionThoughABurstHasStampedAhead(t *testing.T) {
+	for wait, want := range map[time.Duration]uint64{9 * time.Minute: 1, 11 * time.Minute: 2} {
+		simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+			repo.Head.Stamp = time.Now().Add(24 * time.Hour).Unix()
+			behindMirror(repo, files{"dir/f": "2"})
+			repo.ShowCheckpoint(func(draft *checkpoint.Draft) { draft.SetDate(checkpoint.Date{Version: 2, Unix: time.Now().Unix()}) })
+			time.Sleep(wait)
+			repo.Origin.Beat()
+			s := must(open(t, repo).PinOnMirrors(t.Context(), Needs{Paths: []string{"dir"}}))
+			defer s.Close()
+			if got := s.Root().Version; got != want {
+				t.Errorf("after %v it pinned version %d", wait, got)
+			}
 		})
 	}
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/harborline/slipway/internal/format/trust"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/read/session/hedge"
-	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -199,17 +198,6 @@ func TestAStampThatABurstPutAheadKeepsNoOfferFresh(t *testing.T) {
 			t.Errorf("with a stamp %v past the heartbeat, it was the newest %v ago", ahead, now.Sub(got))
 		}
 	}
-}
-
-// The mirrors' version stands in for the newest only if the next one's root seems fresh.
-func TestKnownARootThatABurstHasDatedAheadSeemsFresh(t *testing.T) {
-	var next offer
-	next.root.Stamp = time.Now().Add(2 * staleAfter).Unix()
-	var fault error
-	if !next.fresh() {
-		fault = errors.New("it isn't believed")
-	}
-	testbug.Known(t, "pin-sends-everybody-to-the-origin-after-a-burst", fault)
 }
 
 func TestStaleHeartbeatGoesElsewhereThenWarns(t *testing.T) {
