@@ -139,7 +139,7 @@ func TestAStockToolIsGivenTheMirrorsVersionForTenMinutes(t *testing.T) {
 
 func TestAStockToolIsGivenTheMirrorsVersionThoughABurstHasStampedAhead(t *testing.T) {
 	for wait, want := range map[time.Duration]uint64{9 * time.Minute: 1, 11 * time.Minute: 2} {
-		simulate(t, func(t *testing.T, repo *testrepo.Repo) {
+		testrepo.Simulate(t, func(t *testing.T, repo *testrepo.Repo) {
 			repo.Head.Stamp = time.Now().Add(24 * time.Hour).Unix()
 			behindMirror(repo, files{"dir/f": "2"})
 			repo.ShowCheckpoint(func(draft *checkpoint.Draft) { draft.SetDate(checkpoint.Date{Version: 2, Unix: time.Now().Unix()}) })

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/harborline/slipway/internal/base/fail"
@@ -42,8 +41,11 @@ type libalpmServer struct {
 	run       *Run
 	sources   map[string]*libalpmSource
 	refreshes map[string]*refreshes // by Source.RepoID
-	// active counts the requests under way, also those that wait for mu.
-	active atomic.Int32
+
+	counting sync.Mutex
+	// active counts the requests under way, also those that wait for mu. There have been some since busySince.
+	active    int
+	busySince time.Time
 }
 
 type libalpmSource struct {
@@ -59,7 +61,7 @@ type libalpmSource struct {
 	}
 }
 
-// cameKey is that of when a request came, in its context. That is zero if another was being answered.
+// cameKey is that of [libalpmServer.begin]'s time in a request's context.
 type cameKey struct{}
 
 // sentKey is that of a connection's sent in its requests' contexts.
@@ -107,17 +109,29 @@ func (s *libalpmServer) routes() http.Handler {
 	return routes
 }
 
-func (s *libalpmServer) answer(w http.ResponseWriter, r *http.Request) {
-	came := time.Now()
-	if s.active.Add(1) > 1 {
-		came = time.Time{}
-	}
+// begin counts a request, and returns when it came, or those that may have been sent with it.
+func (s *libalpmServer) begin() time.Time {
+	s.counting.Lock()
+	defer s.counting.Unlock()
 	s.idle.Stop()
-	defer func() {
-		if s.active.Add(-1) == 0 {
-			s.idle.Reset(longestRefresh)
-		}
-	}()
+	now := time.Now()
+	if s.active++; s.active == 1 {
+		s.busySince = now
+	}
+	return now.Add(-min(now.Sub(s.busySince), time.Second))
+}
+
+func (s *libalpmServer) end() {
+	s.counting.Lock()
+	defer s.counting.Unlock()
+	if s.active--; s.active == 0 {
+		s.idle.Reset(longestRefresh)
+	}
+}
+
+func (s *libalpmServer) answer(w http.ResponseWriter, r *http.Request) {
+	came := s.begin()
+	defer s.end()
 	err := s.send(w, r.WithContext(context.WithValue(r.Context(), cameKey{}, came)))
 	switch {
 	case err == nil:

@@ -189,6 +189,28 @@ func TestTheServiceMovesOnAsSoonAsItsVersionExpires(t *testing.T) {
 	})
 }
 
+func TestAParallelRefreshAfterAShortOneHasOneVersionInAnyOrder(t *testing.T) {
+	later := map[string][]string{"testing": {"core", "extra"}, "core": {"extra"}}
+	var r refreshes
+	now, moved := time.Now(), 0
+	r.ask("testing", []string{"core", "extra"}, false, now)
+	for range 10 {
+		for _, refresh := range []string{"core extra testing", "extra testing core", "extra core testing", "testing core extra"} {
+			now = now.Add(time.Minute)
+			for i, source := range strings.Fields(refresh) {
+				if r.ask(source, slices.Clone(later[source]), i > 0, now) {
+					if moved++; i > 0 {
+						t.Fatalf("in %q, %s moves", refresh, source)
+					}
+				}
+			}
+		}
+	}
+	if moved < 3 {
+		t.Errorf("it moves %d times in 40 minutes", moved)
+	}
+}
+
 func TestARefreshThatAFastClockDatedEndsInTime(t *testing.T) {
 	var before refreshes
 	file := filepath.Join(t.TempDir(), "refreshes")

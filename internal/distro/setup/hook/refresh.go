@@ -26,7 +26,7 @@ type refreshes struct {
 func (r *refreshes) supersede() { r.Chosen = time.Time{} }
 
 // ask notes a request for one source's database, and reports whether it may be of a newer version than the last.
-// A refresh that begins with this source goes on to those in later. beside says that another request is being answered.
+// A refresh that begins with this source goes on to those in later. beside says that another request is being answered, and that one for this repository came at about the same time.
 func (r *refreshes) ask(source string, later []string, beside bool, now time.Time) (moves bool) {
 	if now.Sub(r.Met) > longestRefresh {
 		r.Open = nil
@@ -43,7 +43,8 @@ func (r *refreshes) ask(source string, later []string, beside bool, now time.Tim
 		return false
 	}
 	// A program that leaves out a later source never ends its refresh.
-	moves = len(r.Open) == 0 || now.Sub(r.Chosen) > longestRefresh
+	// The request beside this one may be of the same refresh, and have been taken for the rest of such a one.
+	moves = !beside && (len(r.Open) == 0 || now.Sub(r.Chosen) > longestRefresh) || r.Chosen.IsZero()
 	if moves {
 		r.Open, r.Chosen = nil, now
 	}
