@@ -9,6 +9,7 @@ import (
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/publish/workcopy"
+	"github.com/harborline/slipway/internal/read/session"
 )
 
 // A command with no id can't say whether it repeats an interrupted one or only looks like it. It
@@ -112,64 +113,83 @@ func withSourcesAt(intent *control.Intent, base uint64) *control.Intent {
 // revertStands reports whether the head still has what an earlier run's revert restored. A revert
 // of one version that forces nothing asks for less: that the version's changes haven't come back.
 func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, headVersion uint64) (stands bool, err error) {
-	forced := p.reversal.Since || p.reversal.overwrite
-	defer func() {
-		if errors.Is(err, fail.ErrExpired) { // so has the version, and only a retry would name it
-			stands = !forced
-			err = nil
+	switch {
+	case p.reversal.Since:
+		stands, err = p.folderStands(ctx, earlier.Version, headVersion)
+	case earlier.Made:
+		stands, err = p.pathsStand(ctx, earlier.Version, headVersion)
+	default: // it made no version, so only the one that it named shows which paths matter
+		if stands, err = p.pathsStand(ctx, p.reversal.Version, headVersion); errors.Is(err, fail.ErrExpired) {
+			stands, err = p.folderStands(ctx, earlier.Version, headVersion)
 		}
-	}()
-	version := earlier.Version
-	idle := !earlier.Made && !p.reversal.Since
-	if idle { // it made no version, so only the one that it named shows which paths matter
-		version = p.reversal.Version
 	}
-	oldest := version
-	if !p.reversal.Since {
-		oldest = max(1, p.Reader.Chain().Latest().Before(version))
+	if errors.Is(err, fail.ErrExpired) { // so has the version that it named, and only a retry would name that
+		return !p.reversal.Since && !p.reversal.overwrite, nil
 	}
+	return stands, err
+}
+
+// openRetained opens a version, unless the origin has let the oldest one that is needed go.
+func (p *Publisher) openRetained(ctx context.Context, version, oldest uint64) (*session.Session, error) {
 	if p.Reader.OriginExpired(ctx, oldest) {
-		return false, fail.ErrExpired
+		return nil, fail.ErrExpired
 	}
-	reverted, err := p.Reader.At(ctx, version)
+	return p.Reader.At(ctx, version)
+}
+
+// folderStands reports whether the head's folder is as it was in a version.
+func (p *Publisher) folderStands(ctx context.Context, version, headVersion uint64) (stands bool, _ error) {
+	then, err := p.openRetained(ctx, version, version)
 	if err != nil {
 		return false, err
 	}
-	defer reverted.Close()
-	head, err := p.Reader.At(ctx, headVersion)
+	defer then.Close()
+	folder, err := then.Tree().Folder(ctx, string(p.Request.Scope))
 	if err != nil {
 		return false, err
 	}
-	defer head.Close()
-	scope := string(p.Request.Scope)
-	tree := manifest.Tree{Nodes: head}
-	if tree.Root, err = head.Tree().Folder(ctx, scope); err != nil {
+	err = p.withScope(ctx, headVersion, func(head manifest.Tree) error {
+		stands = head.Root == folder
+		return nil
+	})
+	return stands, err
+}
+
+// pathsStand is revertStands for the paths that one version changed: the revert's own, or the one that it named.
+func (p *Publisher) pathsStand(ctx context.Context, version, headVersion uint64) (stands bool, _ error) {
+	changed, err := p.openRetained(ctx, version, max(1, p.Reader.Chain().Latest().Before(version)))
+	if err != nil {
 		return false, err
 	}
-	if p.reversal.Since {
-		folder, err := reverted.Tree().Folder(ctx, scope)
-		return folder == tree.Root, err
-	}
-	before, err := parentRoot(ctx, reverted)
+	defer changed.Close()
+	before, err := parentRoot(ctx, changed)
 	if err != nil {
 		return false, err
 	}
 	restored := workcopy.NewEdits(p.StateDir)
 	defer restored.Close()
-	from, to := before.Tree, reverted.Root().Tree
-	if idle {
+	from, to := before.Tree, changed.Root().Tree
+	if version == p.reversal.Version {
 		from, to = to, from
 	}
-	if err := p.diff(ctx, reverted, from, to, restored); err != nil {
+	if err := p.diff(ctx, changed, from, to, restored); err != nil {
 		return false, err
 	}
+	err = p.withScope(ctx, headVersion, func(head manifest.Tree) (err error) {
+		stands, err = p.restoredStand(ctx, restored, head)
+		return err
+	})
+	return stands, err
+}
+
+func (p *Publisher) restoredStand(ctx context.Context, restored *workcopy.Edits, head manifest.Tree) (bool, error) {
 	var anyChanged, fileIsBack bool
 	allBack := true
 	for c, err := range restored.Changes("") {
 		if err != nil {
 			return false, err
 		}
-		now, err := tree.Find(ctx, c.Path)
+		now, err := head.Find(ctx, c.Path)
 		if err != nil {
 			return false, err
 		}
@@ -178,7 +198,7 @@ func (p *Publisher) revertStands(ctx context.Context, earlier control.Outcome, h
 		fileIsBack = fileIsBack || (back && (now.Kind == manifest.File || now.Kind == manifest.Symlink))
 		allBack = allBack && back
 	}
-	return !anyChanged || (!forced && !fileIsBack && !allBack), nil
+	return !anyChanged || (!p.reversal.overwrite && !fileIsBack && !allBack), nil
 }
 
 // refuseUndoingOwnRevert is for a script that reverts the head, and is run again after it has done so.

@@ -338,6 +338,23 @@ func TestARevertsLateRetryWaitsForNoSilentServer(t *testing.T) {
 	})
 }
 
+func TestAnIdleRevertsLateRetryStillSeesThatTheChangeIsBack(t *testing.T) {
+	const retention = time.Minute
+	testcluster.Simulate(t, testcluster.Options{Retention: retention}, func(t *testing.T, c *testcluster.Cluster) {
+		u := (&rig{c.Repo, c.Client(c.AdminKey)}).user(t)
+		c.Publish(map[string]string{"a": "good"})
+		bad := c.Publish(map[string]string{"a": "bad"})
+		c.Publish(map[string]string{"a": "good"})
+		_, err := u.revert(bad, failing(loseReply))
+		wantUnknown(t, err)
+		time.Sleep(5 * retention)
+		c.Publish(map[string]string{"a": "bad"})
+		if got, err := u.revert(bad); err == nil {
+			t.Errorf("got version %d, and the head holds %q", got.Version, u.head())
+		}
+	})
+}
+
 func TestALandingsRetrySaysThatItsStageHasGrown(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
