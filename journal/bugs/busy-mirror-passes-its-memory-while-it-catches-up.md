@@ -18,7 +18,17 @@ State: open
 
 **What was done.** Downloads that wait for the CPU no longer hold a frame's buffer, and [a checkpoint is saved in little memory](large-checkpoint-passes-a-mirrors-memory.md). Neither shrinks the sum that stays alive by much. The case then still peaked at 216 MiB, on shared cores, and hadn't finished its transfer in 400 s.
 
-**What is left to try.** The store's cache and table could give way as the readers' cache does, and a checkpoint's buckets could stay encoded. To turn downloads away would break the promise of 2,000.
+**A second attempt,** by another model, had the store give way. Each row is one run of the case, on four cores that were shared.
+
+| The store has | Peak, MiB | Live heap beside the stacks, MB |
+|---|---|---|
+| 32 MiB, as before | 208 to 221, in the earlier runs | |
+| [A cache of nodes that shrinks to an eighth](../experiments/node-cache-gives-way.patch) when the heap is short | 208 | 99 to 111 |
+| 8 MiB at all times, to see what could be won | 192 | 84 to 104 |
+
+The first doesn't end the bug, and was dropped. The second passes the case, but only by also cutting the index's table and the comparison of trees to a quarter, for every mirror. Even so the collector ran ten times a second.
+
+**What is left to try.** Those two could give way only under pressure, and a checkpoint's buckets could stay encoded. To turn downloads away would break the promise of 2,000.
 
 **Meanwhile,** give such a mirror `memory = "300MiB"`.
 
