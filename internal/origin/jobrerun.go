@@ -7,17 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/harborline/slipway/internal/base/fail"
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/commit"
-	"github.com/harborline/slipway/internal/origin/record"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
-	"github.com/harborline/slipway/internal/protocol/credential"
 )
 
 // This file is for a job that may have run before, under another key of its maker's.
@@ -103,39 +100,6 @@ func (p *publication) refuseRevertedJob(ctx context.Context, before, after objec
 		}
 	}
 	return p.refuseUnloggedRerun(ctx, before, after)
-}
-
-// A jobID is what all runs of a job have in common.
-type jobID struct{ maker, name string }
-
-// revertedOldJobs is [state.State.RevertedJobs] for the runs that release 0.8.0 took, whose maker only the audit log has.
-func (p *publication) revertedOldJobs() []state.Reverted {
-	all, jobs := view(p.replica, (*state.State).RevertedNamed), &p.leader.revertedJobs
-	found := map[uint64]jobID{}
-	for _, undone := range all {
-		if _, known := jobs.Load(undone.Version); !known {
-			found[undone.Version] = jobID{}
-		}
-	}
-	if len(found) > 0 {
-		current := p.replica.record()
-		defer p.replica.holdRecord(current)()
-		for made, err := range record.VersionsFrom(p.leader.ctx, p.replica.store, current, slices.Min(slices.Collect(maps.Keys(found)))) {
-			if err != nil { // damage must not stop every job
-				break
-			}
-			if _, wanted := found[made.Version]; wanted {
-				found[made.Version] = jobID{credential.MakerName(made.By), made.ID}
-			}
-		}
-	}
-	for version, job := range found {
-		jobs.Store(version, job)
-	}
-	return slices.DeleteFunc(all, func(undone state.Reverted) bool {
-		job, _ := jobs.Load(undone.Version)
-		return job != jobID{credential.MakerName(p.by.Name), p.Name}
-	})
 }
 
 // awaitJobsRevert lets the state reach the tip if that has just changed a path which the step changes too, since it may be a revert of the same job.

@@ -45,7 +45,7 @@ type leaderState struct {
 	asked        sync.Map      // by an old node's address, whether landings need wait for it no longer
 
 	unloggedReverts atomic.Pointer[unloggedReverts]
-	revertedJobs    sync.Map // the jobID that made a version
+	senders         sync.Map // the publishers' names, by [state.ActName]
 }
 
 // bind returns a context that ends with ctx, or when the node stops leading.

@@ -240,24 +240,31 @@ func TestASiblingOfARevertedJobRewritesItsPackageManagersIndexes(t *testing.T) {
 
 // Release 0.8.0 kept a job's request as it did any other key's, and so as the first run's is kept here.
 func TestAJobThatRelease8TookUndoesNoRevertUnderANewKey(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, c *cluster) {
-		c.Publish(files{"first": "version"})
-		job := func(id string) change {
-			return change{Request: request{Name: id, Overwrite: true}, Files: files{"bad": "bad"}}
-		}
-		old := t.TempDir() + "/key"
-		check(t, c.Admin.Grant(t.Context(), credential.Publisher, "ci/try-1", admin.Limits{}, old))
-		first := testrepo.Must(job("build-7").Send(t.Context(), c.Client(old)))
-		testrepo.Must(change{Request: request{Revert: first.Version}}.Send(t.Context(), c.Client(c.AdminKey)))
-		maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
-		defer maker.Close()
-		key := t.TempDir() + "/key"
-		check(t, maker.Grant(t.Context(), credential.Publisher, "try-2", admin.Limits{TTL: new(time.Hour)}, key))
-		_, err := job("build-7").Send(t.Context(), c.Client(key))
-		wantRefusal(t, err, "which was reverted")
-		_, err = job("build-8").Send(t.Context(), c.Client(key))
-		check(t, err)
-	})
+	t.Parallel()
+	for _, stage := range []string{"", "incoming"} {
+		testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, c *cluster) {
+			c.Publish(files{"first": "version"})
+			job := func(id string) change {
+				return change{Request: request{Name: id, Stage: stage, Overwrite: true}, Files: files{"bad": "bad"}}
+			}
+			old := t.TempDir() + "/key"
+			check(t, c.Admin.Grant(t.Context(), credential.Publisher, "ci/try-1", admin.Limits{}, old))
+			first := testrepo.Must(job("build-7").Send(t.Context(), c.Client(old)))
+			if stage != "" {
+				c.Publish(files{"later": "version"})
+				first = testrepo.Must(landStage(t, c.Client(c.AdminKey), *first.Staged))
+			}
+			testrepo.Must(change{Request: request{Revert: first.Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+			maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
+			defer maker.Close()
+			key := t.TempDir() + "/key"
+			check(t, maker.Grant(t.Context(), credential.Publisher, "try-2", admin.Limits{TTL: new(time.Hour)}, key))
+			_, err := job("build-7").Send(t.Context(), c.Client(key))
+			wantRefusal(t, err, "which was reverted")
+			_, err = job("build-8").Send(t.Context(), c.Client(key))
+			check(t, err)
+		})
+	}
 }
 
 func TestARerunThatRacesItsRevertDoesNotUndoIt(t *testing.T) {

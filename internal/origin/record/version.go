@@ -21,40 +21,25 @@ type Version struct {
 
 // FindVersion returns the act that made a version, or nil. It reads back only as far as that.
 func FindVersion(ctx context.Context, s *store.Store, record state.Record, version uint64) (*Version, error) {
-	for act, err := range VersionsFrom(ctx, s, record, version) {
+	for _, entry := range record.Pending {
+		if entry.Version == version {
+			return &Version{entry.Act, pathsOf(ctx, s, s.Nodes(), record, entry)}, nil
+		}
+	}
+	passed := false
+	for number := record.Segments; number > 0 && !passed; number-- {
+		acts, err := actsOf(ctx, s, record, number)
 		if err != nil {
 			return nil, err
 		}
-		if act.Version == version {
-			return &act, nil
+		for _, act := range acts {
+			if act.Version == version {
+				return &act, nil
+			}
+			passed = passed || (act.Version != 0 && act.Version < version)
 		}
 	}
 	return nil, nil
-}
-
-// VersionsFrom yields the acts that made a version and all later ones, the newest segment's first.
-func VersionsFrom(ctx context.Context, s *store.Store, record state.Record, oldest uint64) iter.Seq2[Version, error] {
-	return func(yield func(Version, error) bool) {
-		for _, entry := range record.Pending {
-			if entry.Version >= oldest && !yield(Version{entry.Act, pathsOf(ctx, s, s.Nodes(), record, entry)}, nil) {
-				return
-			}
-		}
-		passed := false
-		for number := record.Segments; number > 0 && !passed; number-- {
-			acts, err := actsOf(ctx, s, record, number)
-			if err != nil {
-				yield(Version{}, err)
-				return
-			}
-			for _, act := range acts {
-				if act.Version >= oldest && !yield(act, nil) {
-					return
-				}
-				passed = passed || (act.Version != 0 && act.Version < oldest)
-			}
-		}
-	}
 }
 
 func actsOf(ctx context.Context, s *store.Store, record state.Record, number uint64) (acts []Version, _ error) {

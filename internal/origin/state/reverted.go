@@ -132,12 +132,37 @@ func (s *State) RevertedJobs(by credential.Identity, name string) (all []Reverte
 	return all
 }
 
-// RevertedNamed returns the reverted versions of the other requests that had names. Before [Version9], jobs' were among them.
-func (s *State) RevertedNamed() (all []Reverted) {
+// A NamedRequest is a reverted one that had a name.
+type NamedRequest struct {
+	Reverted
+	// Act is its entry in the audit log, which comes no earlier than that of the version Since.
+	Act   ActName
+	Since uint64
+	name  string
+}
+
+// An ActName has the version or else the revision that an act made.
+type ActName struct {
+	Version  uint64
+	Revision string
+}
+
+// WasSentAs reports whether the request had some publisher and name.
+func (r NamedRequest) WasSentAs(publisher, name string) bool {
+	return r.name == digest(publisher, "name", name)
+}
+
+// RevertedNamed returns those that aren't known to be jobs'. Before [Version9] none was.
+func (s *State) RevertedNamed() (all []NamedRequest) {
 	for _, r := range s.Requests.Decisions {
-		if r.Job == "" && r.Name != "" && r.Staged == nil && len(r.Reverted) > 0 {
-			all = append(all, Reverted{Version: r.madeVersion(), Folders: r.Reverted})
+		if r.Job != "" || r.Name == "" || len(r.Reverted) == 0 {
+			continue
 		}
+		act := ActName{Version: r.Version}
+		if r.Staged != nil {
+			act = ActName{Revision: r.Staged.String()}
+		}
+		all = append(all, NamedRequest{Reverted{Version: r.madeVersion(), Folders: r.Reverted}, act, r.Version, r.Name})
 	}
 	return all
 }
