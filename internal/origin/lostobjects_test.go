@@ -271,6 +271,29 @@ func TestADamagedStageTakesAdditionsOnceNodesHaveJoined(t *testing.T) {
 	})
 }
 
+func TestADamagedStageWaitsForNoSilentNode(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, c *cluster) {
+		client, lost := c.Client(c.AdminKey), noise(1, 1000)
+		c.Publish(files{"f": "one"})
+		stageFiles(t, client, "damaged", files{"lost": lost})
+		rot(t, c.Nodes[0], lost)
+		answering, silent := c.AddMember(), c.AddMember()
+		time.Sleep(time.Minute)
+		for _, n := range []*testcluster.Node{c.Nodes[0], answering} {
+			n.Cut(silent)
+			silent.Cut(n)
+		}
+		time.Sleep(10 * time.Second)
+		for i := range 3 {
+			began := time.Now()
+			stageFiles(t, client, "damaged", files{fmt.Sprint(i): "more"})
+			if took := time.Since(began); took > 3*time.Second {
+				t.Errorf("an addition took %v", took)
+			}
+		}
+	})
+}
+
 func TestANodeWithNewDamageRestartsBesideADeadNode(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		lost := noise(1, 1000)

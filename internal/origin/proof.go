@@ -143,11 +143,12 @@ func (r *replica) FetchLogged(ctx context.Context, peers []consensus.Member, dat
 	_ = r.fetcher.RequireTakedowns(ctx, command.TakedownsSeen()) // a sound store passes with the peers down
 	pool := r.poolOf(peers)
 	for _, tree := range slices.Concat(trees, command.Lists()) {
+		if command.Staging != nil && r.fetcher.TakeWithHole(ctx, tree, command.Staging.From, pool) {
+			continue
+		}
 		err = r.fetchTree(ctx, tree, pool)
 		if err == nil && r.store.Stats().Damaged > 0 {
 			err = r.repairTree(ctx, tree, pool)
-		} else if command.Staging != nil && replication.Refusals(err) > 0 {
-			err = r.fetcher.TakeWithHole(ctx, tree, command.Staging.From, pool, err)
 		}
 		if replication.Refusals(err) == len(peers) {
 			return fmt.Errorf("%w: %w", consensus.ErrLost, err)

@@ -119,7 +119,6 @@ func newReplica(c Config, dir string, objects *store.Store, health *disk.Health,
 	r.bundles = &bundle.Maker{Store: objects, Board: board, Hub: feed.NewHub(board), Forecasts: r.patches.Forecasts(), Steps: make(chan bundle.Step, bundle.MaxSteps),
 		Log: log, Signer: func() trust.Signer { return view(r, (*state.State).Signer) }}
 	r.patches.Signer = r.bundles.Signer
-	r.fetcher.Stages = func() []object.ID { return r.stages().Trees() }
 	r.loadLostKeys()
 	r.loadPeerOrders()
 	return r, nil

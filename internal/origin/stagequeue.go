@@ -18,7 +18,6 @@ import (
 	"github.com/harborline/slipway/internal/origin/stage"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
-	"github.com/harborline/slipway/internal/store"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
 
@@ -341,14 +340,12 @@ func (g *stageGroup) propose(ctx context.Context) state.Result {
 
 // store makes a stage's tree durable here and on a quorum, and keeps it until release.
 func (g *stageGroup) store(ctx context.Context, tree object.ID) (release func(), _ error) {
+	last := g.stages.Find(g.name).Tree
 	var sending errgroup.Group
 	sending.Go(func() error {
-		return g.leader.uploads.replicator.NewForwarder(g.leader.ctx, ctx, g.job).SendTree(ctx, tree, g.unsent, g.head.Takedowns.Serial)
+		return g.leader.uploads.replicator.NewForwarder(g.leader.ctx, ctx, g.job).SendStage(ctx, tree, last, g.unsent, g.head.Takedowns.Serial)
 	})
+	g.replica.fetcher.TakeWithHole(ctx, tree, last, g.replica.peers.Pool)
 	release, err := g.replica.stageRefs.Keep(tree)
-	if errors.As(err, new(*store.MissingError)) && g.replica.fetcher.TakeWithHole(ctx, tree, object.ID{}, g.replica.peers.Pool, err) == nil {
-		release()
-		release, err = g.replica.stageRefs.Keep(tree)
-	}
 	return release, cmp.Or(err, sending.Wait())
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/lease"
-	"github.com/harborline/slipway/internal/origin/replication"
 	"github.com/harborline/slipway/internal/origin/state"
 	"github.com/harborline/slipway/internal/protocol/control"
 	"github.com/harborline/slipway/internal/store/refs"
@@ -18,7 +17,7 @@ import (
 
 const (
 	// stagingJob begins the names, in the lease table, of the jobs that store a stage's tree. No upload's name has a space.
-	stagingJob = replication.StagingJob
+	stagingJob = "stage "
 	// replacedFor is how long a follower may still be sent the entry of a stage's tree that has been
 	// replaced. That happens at each group, and one that lags by more gets a snapshot.
 	replacedFor = 10 * time.Second
@@ -106,11 +105,16 @@ func (r *replica) fetchStagings(ctx context.Context, leader consensus.Member, gr
 	var trees []object.ID
 	orders := others.TakedownsSeen()
 	for _, group := range groups {
-		trees = append(trees, group.To.Tree)
 		orders = max(orders, group.Takedowns)
 	}
 	if err := r.fetcher.RequireTakedowns(ctx, orders); err != nil {
 		return err
+	}
+	defer r.leases.UseOnce()()
+	for _, group := range groups {
+		if !r.fetcher.TakeWithHole(ctx, group.To.Tree, group.From, r.peers.Pool) || r.stageRefs.KeepUntil(last.index, group.To.Tree) != nil {
+			trees = append(trees, group.To.Tree)
+		}
 	}
 	if err := r.fetchStages(ctx, trees, last.index, last.committed, others.Trees()...); err != nil {
 		return err
@@ -138,9 +142,6 @@ func (r *replica) fetchStages(ctx context.Context, trees []object.ID, until uint
 	}
 	for _, tree := range trees {
 		err := r.fetchNamed(ctx, tree, committed)
-		if replication.Refusals(err) > 0 && until > 0 {
-			err = r.fetcher.TakeWithHole(ctx, tree, object.ID{}, r.peers.Pool, err)
-		}
 		if err == nil {
 			err = r.stageRefs.KeepUntil(until, tree)
 		}

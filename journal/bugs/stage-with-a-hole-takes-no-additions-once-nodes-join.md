@@ -9,11 +9,11 @@ Publishes and other stages go on. Staging the file again ends it, and so does dr
 
 **Cause.** A node with rot keeps its seals above the object. One that has joined has none, so each new tree of the stage needs the object. It takes a hole only once the entry is committed, and a majority now needs it before.
 
-**Fix.** Once the others have refused an object of a stage's next tree, a node fetches just what that tree adds to a committed one, and keeps it with the old hole (`replication/holes.go`). It acknowledges only when the new revision is whole.
+**Fix.** A node that keeps a stage's tree with a hole fetches just what the next tree adds, and keeps that with the same hole (`replication/holes.go`). It acknowledges only when the new revision is whole.
 The leader, the prefetch, the entry's fetch and a start's check of its log each call that one function. Without the last, two nodes that restart with such an entry never count again.
 
 **Not built.** To give the lost object a damaged entry in the index would make a lost pack look like rot, for which [a start waits less](restart-stalls-past-a-lost-object.md#in-090). To leave the file out of the next tree would free its sound chunks, which a backup could still complete.
 
-**Test.** `TestADamagedStageTakesAdditionsOnceNodesHaveJoined` replaces the expected failure, and fails with any of the four calls left out. Its first three forms, which stopped the nodes just after an addition, never reached the last. [The case](../experiments/cases-0.9/stage-with-a-hole-takes-no-additions-once-nodes-join) passes.
+**Test.** `TestADamagedStageTakesAdditionsOnceNodesHaveJoined` replaces the expected failure, and failed with any of the first form's four calls left out. Its first three forms, which stopped the nodes just after an addition, never reached the last. [The case](../experiments/cases-0.9/stage-with-a-hole-takes-no-additions-once-nodes-join) passes.
 
-**Cost.** Each addition to such a stage first asks for the lost object, which takes some tenths of a second. Sound stages never reach this code.
+**Cost.** Each addition to such a stage lists its revisions. At first it also asked for the lost object, which [stalled beside a frozen node](stage-with-a-hole-holds-up-all-publishing-beside-a-frozen-node.md).

@@ -23,8 +23,6 @@ type Fetcher struct {
 	Store   *store.Store
 	Board   *bulletin.Board
 	Clients *peer.Clients
-	// Stages returns the trees that the open stages have.
-	Stages func() []object.ID
 
 	inFlight keylock.Set[object.ID] // trees: an entry often arrives while its prefetch still runs
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -143,11 +142,10 @@ func (f *Follower) fetchTree(ctx context.Context, request Request, pool *fetch.P
 	f.finishPush(ctx, request)
 	unlock()
 	_ = f.fetchObjects(ctx, request, pool) // the tree may not need them all, and its fetch says if it does
-	err = f.Fetcher.tree(ctx, request.Tree, pool, chainWait)
-	if strings.HasPrefix(request.Upload, StagingJob) && Refusals(err) > 0 {
-		err = f.Fetcher.TakeWithHole(ctx, request.Tree, object.ID{}, pool, err)
+	if f.Fetcher.TakeWithHole(ctx, request.Tree, request.Extends, pool) {
+		return f.Keep(request)
 	}
-	if err != nil {
+	if err := f.Fetcher.tree(ctx, request.Tree, pool, chainWait); err != nil {
 		return err
 	}
 	return f.Keep(request)

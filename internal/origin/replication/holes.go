@@ -3,9 +3,11 @@ package replication
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harborline/slipway/internal/format/manifest"
 	"github.com/harborline/slipway/internal/format/object"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/transfer"
 	"github.com/harborline/slipway/internal/transfer/fetch"
 )
@@ -13,27 +15,23 @@ import (
 // A node that has joined past a stage's lost object has no seal above that. So each later tree of the stage would
 // need the object, where a node on which it has rotted takes the tree. This file lets both do the same.
 
-// StagingJob begins the [Request.Upload] of a stage's tree.
-const StagingJob = "stage "
-
-// TakeWithHole is for a stage's next tree, whose fetch has failed. It fetches all that the tree adds to a committed one, which is
-// among [Fetcher.Stages] or else is from, and lets the store keep it. If it can't, it returns that failure.
-func (f *Fetcher) TakeWithHole(ctx context.Context, tree, from object.ID, pool *fetch.Pool, failure error) error {
-	for _, base := range append(f.Stages(), from) {
-		if base.IsZero() || base == tree || f.Store.Sealed(base) || !f.Store.Holds(base) {
-			continue
-		}
-		if f.fetchAdded(ctx, tree, base, pool) == nil {
-			f.Store.Excuse(tree)
-			return nil
-		}
+// TakeWithHole is for a stage's next tree, if the store keeps its last one with a hole. It fetches all that the next adds, and
+// lets the store keep that too. It doesn't ask for what was lost, since a silent member would hold every stage up.
+// If it reports false, the tree must be made whole.
+func (f *Fetcher) TakeWithHole(ctx context.Context, next, last object.ID, pool *fetch.Pool) bool {
+	if last.IsZero() || f.Store.Sealed(last) || !slices.Contains(f.Store.Refs(refs.Stage), refs.Hashed(refs.Stage, last)) {
+		return false
 	}
-	return failure
+	if f.fetchAdded(ctx, next, last, pool) != nil {
+		return false
+	}
+	f.Store.Excuse(next)
+	return true
 }
 
-var errNewFile = errors.New("a file was added beside a lost one")
+var errHasFiles = errors.New("the folder has files")
 
-// fetchAdded makes a folder whole, but for the entries that it shares with a base.
+// fetchAdded makes a folder of folders whole, but for those that it shares with a base.
 func (f *Fetcher) fetchAdded(ctx context.Context, folder, base object.ID, pool *fetch.Pool) error {
 	held := manifest.Tree{Nodes: f.Store.Nodes(), Root: base}
 	for e, err := range (manifest.Tree{Nodes: fetchedNodes{f, pool}}).List(ctx, manifest.Entry{Kind: manifest.Dir, Tree: folder}, "") {
@@ -45,12 +43,9 @@ func (f *Fetcher) fetchAdded(ctx context.Context, folder, base object.ID, pool *
 		case err != nil:
 		case e.Kind == manifest.Dir && old.Kind == manifest.Dir && e.Tree == old.Tree:
 		case e.Kind != manifest.Dir:
-			err = errNewFile // no revision is rewritten, so this is another stage's tree
-		default:
+			err = errHasFiles
+		case old.Kind != manifest.Dir || f.Store.Sealed(old.Tree) || f.fetchAdded(ctx, e.Tree, old.Tree, pool) != nil:
 			err = transfer.Sync(ctx, f.Store, pool, e.Tree, transfer.SyncOptions{})
-			if Refusals(err) > 0 && old.Kind == manifest.Dir {
-				err = f.fetchAdded(ctx, e.Tree, old.Tree, pool)
-			}
 		}
 		if err != nil {
 			return err

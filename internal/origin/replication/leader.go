@@ -438,6 +438,11 @@ func (f *Forwarder) SendTree(ctx context.Context, tree object.ID, newNodes []obj
 	return f.sendTree(ctx, Request{Tree: tree, Takedowns: takedowns}, newNodes, false)
 }
 
+// SendStage is SendTree for a stage's next tree.
+func (f *Forwarder) SendStage(ctx context.Context, next, last object.ID, newNodes []object.ID, takedowns uint64) error {
+	return f.sendTree(ctx, Request{Tree: next, Extends: last, Takedowns: takedowns}, newNodes, false)
+}
+
 // SendTreeAhead is SendTree for a tree that has little new content besides the upload, to followers that have room.
 // A far follower counts as soon as all of that is on its way, so that the entry crosses with the last of it, and not a round trip later.
 func (f *Forwarder) SendTreeAhead(ctx context.Context, tree object.ID, newNodes []object.ID, takedowns uint64) error {

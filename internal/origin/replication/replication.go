@@ -48,6 +48,8 @@ type Request struct {
 	// Pushed are on their way already. Those that no earlier request named have PushedBytes.
 	Pushed      []object.ID `json:"pushed,omitempty"`
 	PushedBytes int         `json:"pushed_bytes,omitempty"`
+	// Extends is the last tree of the stage whose next one Tree is.
+	Extends object.ID `json:"extends,omitzero"`
 	// Staged says that a batch is for a stage, and so makes way for versions.
 	Staged bool `json:"staged,omitempty"`
 	// Tree is zero for a batch.
