@@ -161,6 +161,22 @@ func TestAJobWhoseVersionNoServerHasUndoesNoRevertWhenItIsRunAgain(t *testing.T)
 	d.sh(put + "put build10 10 iso; put b new SHA256SUMS; put c new other; put d mended job --allow-undo; put e later job")
 }
 
+func TestARevertThatCameInABurstIsHeldAgainstARerunAfterARecovery(t *testing.T) {
+	const put = "put() { mkdir $1; for file in $3; do echo $2 >$1/$file; done; slipway publish $1 --overwrite --allow-missing --state $1.state; }; "
+	const pacmans = "'core.db core.db.tar.gz'"
+	d := newDisaster(t)
+	d.stopMirror()
+	d.sh(put + "for n in $(seq 12); do put burst$n $n hot; done; put a good " + pacmans + "; put b good page; put c bad page; put d bad " + pacmans)
+	d.sh(put + "slipway revert --to 15; put e later hot; rm -r mirror; sleep 2") // or the mirror may first be offered an earlier step
+	d.startMirror()
+	d.awaitLatest(d.mirror, 19)
+	d.loseDisk()
+	d.recover(true, "holds the content of version 19", "--mirror http://"+d.mirror)
+	d.origin.Nodes[0].Start()
+	d.wantExit(2, "would undo the revert", put+"put f bad page")
+	d.sh(put + "put g next " + pacmans)
+}
+
 func TestAJobFromBeforeARecoveryUndoesNoLaterRevert(t *testing.T) {
 	const staged = "staged() { mkdir -p $1; echo bad >$1/staged; slipway publish $1 --stage s --key ci.key --state $1.state; }; "
 	d := newDisaster(t)

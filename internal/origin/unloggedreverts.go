@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -112,7 +113,7 @@ func (p *publication) findUndone(ctx context.Context, reverts *unloggedReverts, 
 func (p *publication) undoes(ctx context.Context, reverts *unloggedReverts, version uint64, listed bool, c manifest.Change) bool {
 	taken, known := p.findRetained(ctx, version-1, c.Path)
 	if !known {
-		return listed && p.mayHaveLeft(version, c.Old) && p.isFirstChange(ctx, version, c)
+		return listed && p.isFirstChange(ctx, version, c) && p.mayHaveLeft(version, c.Old)
 	}
 	left, known := p.findRetained(ctx, version, c.Path)
 	switch {
@@ -131,19 +132,25 @@ func (p *publication) undoes(ctx context.Context, reverts *unloggedReverts, vers
 	return (listed || known) && (taken.Same(c.New) || mayBeRebuilt) && p.isFirstChange(ctx, version, c)
 }
 
-// stampsAhead is how many seconds a version's stamp is past its date, except in a long burst.
-const stampsAhead = 5
-
-// mayHaveLeft reports whether a recovery has lately kept an unlogged revert, and an entry is no newer than that revert.
+// mayHaveLeft reports whether a recovery has lately kept an unlogged revert, and an entry may be no newer than that revert.
 func (p *publication) mayHaveLeft(version uint64, entry manifest.Entry) bool {
 	now := time.Unix(p.now(), 0)
 	return view(p.replica, func(s *state.State) bool {
-		date, dated := s.Checkpoint().Date(version)
-		latest := date.Unix + date.Slack + stampsAhead
-		if root, retained := s.Root(version); retained {
-			latest, dated = root.Stamp, true
+		if !state.InLateWindow(s.KeptAt(version), now) {
+			return false
 		}
-		return state.InLateWindow(s.KeptAt(version), now) && dated && entry.Stamp <= latest
+		if root, retained := s.Root(version); retained {
+			return entry.Stamp <= root.Stamp
+		}
+		// A stamp is near its version's date, or else a second past its parent's.
+		const near = 2
+		for back := range version {
+			date, dated := s.Checkpoint().Date(version - back)
+			if !dated || entry.Stamp <= date.Unix+date.Slack+near+int64(back) {
+				return dated
+			}
+		}
+		return false
 	})
 }
 
@@ -170,8 +177,18 @@ func (p *publication) undidUnlogged(ctx context.Context, reverts *unloggedRevert
 
 // isFirstChange reports whether a change finds its path as a version left it, as far as is known. No rewriting of an index counts, since all publishers need that.
 func (p *publication) isFirstChange(ctx context.Context, version uint64, c manifest.Change) bool {
-	left, known := p.findRetained(ctx, view(p.replica, func(s *state.State) uint64 { return s.RetainedFrom(version) }), c.Path)
-	return known && left.Same(c.Old) && (c.New.Kind == manifest.Absent || !mayBeByProduct(c.Path))
+	version = view(p.replica, func(s *state.State) uint64 { return s.RetainedFrom(version) })
+	left, known := p.findRetained(ctx, version, c.Path)
+	return known && left.Same(c.Old) && (c.New.Kind == manifest.Absent || !mayBeByProduct(c.Path) && !p.isPacmans(ctx, version, c.Path))
+}
+
+// isPacmans reports whether a file such as core.db, or its signature, has repo-add's archive beside it.
+func (p *publication) isPacmans(ctx context.Context, version uint64, file string) bool {
+	_, may := filename.UnlessPacmans(file)
+	return may && slices.ContainsFunc([]string{"", ".gz", ".zst", ".xz", ".bz2"}, func(compression string) bool {
+		archive, _ := p.findRetained(ctx, version, strings.TrimSuffix(file, ".sig")+".tar"+compression)
+		return archive.Kind != manifest.Absent
+	})
 }
 
 // wasUndone reports whether a change may touch what has been reverted of an earlier request. A large revert's trees tell, if they are kept.

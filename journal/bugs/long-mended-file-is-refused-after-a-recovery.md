@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** With the revert's own version gone, any file that the oldest retained version had counted as the one which the revert left.
 
-**Fix.** Its stamp must also be no later than the revert's date, which the checkpoint keeps for 10,000 versions. Five seconds are allowed, since stamps can run ahead.
+**Fix.** Its stamp must also be no later than the revert's date, which the checkpoint keeps for 10,000 versions. Five seconds were allowed for stamps that run ahead, [which wasn't enough](rerun-undoes-a-revert-made-in-a-burst-after-a-recovery.md).
 
 **Test.** `TestAJobWhoseVersionNoServerHasUndoesNoRevertWhenItIsRunAgain`. It and the case failed before.
 
-**Cost.** Where that version is gone, the guard misses a revert that is over 10,000 versions old, or a replaced file whose revert came in a long burst.
+**Cost.** Where that version is gone, the guard misses a revert that is over 10,000 versions old.

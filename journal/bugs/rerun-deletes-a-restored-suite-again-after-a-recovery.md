@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** Indexes were exempt from that guard, since all publishers must rewrite them. None must delete them.
 
-**Fix.** Only their rewriting is exempt, and that of no `*.db`.
+**Fix.** Only their rewriting is exempt, and that of a `*.db` only [beside pacman's archive](pacmans-database-is-refused-after-a-recovery.md).
 
 **Test.** `TestADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain`. It and the case failed before.
 
-**Cost.** After such a recovery, a pacman database that is a plain file may need `--allow-undo` once.
+**Cost.** None.
