@@ -12,7 +12,7 @@ State: fixed; behind a proxy it can be one command behind
 
 - uv keeps its connections until it exits. So a command begins where a new, direct connection asks, after 3 s of silence, for the page that began the last round. That round must have had no repeat and no failure.
 - Rounds of anything but entry points may come in any order after their first. That is all that a proxy leaves to go by, and it takes two rounds.
-- A page that only the newest version has moves the visit, if it follows 3 s of silence. pip's used to do so at any time, which let `pip install app new` take an old `app`. That now fails until the visit moves.
+- A page that only the newest version has moves the visit, if it [begins a command](pip-with-a-new-project-after-a-large-wheel-is-mixed.md). pip's used to do so at any time, which let `pip install app new` take an old `app`. That now fails until the visit moves.
 
 **Test.** `TestUvsNextCommandGetsTheNewestVersion` and `TestANewProjectIsFoundOnlyAtTheStartOfACommand`, both seen to fail without the fix, and the case. `TestUvThatNeedsAnEarlierCommandsProjectKeepsItsVersion` guards the other side.
 

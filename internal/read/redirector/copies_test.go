@@ -180,3 +180,44 @@ func TestACopyThatFollowsADownloadListsWhatItsSumsDo(t *testing.T) {
 		}
 	})
 }
+
+func TestASyncThatComesToAFolderOfAnEarlierCommandKeepsItsVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/dists/Packages", "r/pool/a")
+		s.wantStatus(http.StatusOK, "/r/dists/", rclone...)
+		s.replace("2", "r/dists/Packages", "r/pool/a")
+		for _, text := range []string{"1", "2"} {
+			time.Sleep(visit.Pause)
+			listed := s.get("/r/", rclone...).Get("Slipway-Version")
+			if got := s.get("/r/dists/", rclone...).Get("Slipway-Version"); got != listed {
+				t.Errorf("it lists versions %s and %s", listed, got)
+			}
+			s.wantBody(text, "/r/dists/Packages", rclone...)
+		}
+	})
+}
+
+func TestWgetsRequestForRobotsMovesNoCopy(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/SHA256SUMS")
+		s.wantStatus(http.StatusOK, "/r/", "User-Agent", wget)
+		s.replace("2", "r/SHA256SUMS", "robots.txt")
+		s.get("/robots.txt", "User-Agent", wget)
+		s.wantBody("1", "/r/SHA256SUMS", linked...)
+	})
+}
+
+func TestEachRcloneCatHasTheNewestVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		for _, text := range []string{"1", "2"} {
+			s.replace(text, "r/VERSION")
+			time.Sleep(visit.Pause)
+			s.rcloneSees("/r/VERSION")
+			s.wantStatus(http.StatusOK, "/r/", rclone...)
+			s.wantBody(text, "/r/VERSION", rclone...)
+		}
+	})
+}

@@ -120,3 +120,21 @@ func TestPipThatPollsASourcePackageMoves(t *testing.T) {
 		})
 	}
 }
+
+func TestANewProjectAfterALargeWheelMovesNoCommand(t *testing.T) {
+	for _, proxy := range [][]string{nil, {"X-Forwarded-For", "192.0.2.1"}} {
+		simulate(t, func(s *site) {
+			pip := append(proxy, "User-Agent", "pip/24.0", "Accept", uv[3])
+			s.start()
+			s.replace("1", projects...)
+			s.asOneCommand(func(d *door) {
+				d.wantBody("1", "/simple/app/", pip...)
+				s.replace("2", append(projects, "simple/new/index.html")...)
+				time.Sleep(visit.Pause)
+				d.wantStatus(http.StatusNotFound, "/simple/new/", pip...)
+			})
+			time.Sleep(visit.Pause)
+			s.wantBody("2", "/simple/new/", pip...)
+		})
+	}
+}

@@ -67,7 +67,7 @@ func newRequest(x serve.Exchange, raw string) *request {
 		r.kind = filename.Index
 	}
 	r.setKind(r.kind)
-	if strings.HasPrefix(x.UserAgent(), "uv/") && !r.isProxied() {
+	if (strings.HasPrefix(x.UserAgent(), "uv/") || r.isPip()) && !r.isProxied() {
 		r.opens = serve.OfConnection[visit.Connection](x).Use()
 	}
 	return r
@@ -114,8 +114,10 @@ func (r *request) forVisit() visit.Request {
 	browses := r.path == "" || strings.HasSuffix(r.path, "/") && r.client != packageManager && !serve.IsPythonInstaller(r.Request)
 	// A client that has given up has since asked elsewhere, and this would look like its next command.
 	hungUp := r.HungUp()
+	// A recursive wget asks for this after its first page, with no Referer.
+	isAside := r.client == downloader && r.path == "robots.txt"
 	v := visit.Request{
-		Path: r.path, Looks: browses || hungUp, Opens: r.opens, Follows: r.followsLink(), Syncs: r.isRclone(), Builds: r.isPip(),
+		Path: r.path, Looks: browses || hungUp || isAside, Continues: isAside, Opens: r.opens, Follows: r.followsLink(), Syncs: r.isRclone(), Builds: r.isPip(),
 		Copies: (r.client == downloader || r.isRclone()) && browses && !hungUp && !r.isHead(),
 	}
 	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())
@@ -125,9 +127,9 @@ func (r *request) forVisit() visit.Request {
 // A new project's page may do so only as a command's first, since the others have been old.
 func (r *request) mayGetNewFile(v visit.Visit) bool {
 	if serve.IsPythonInstaller(r.Request) {
-		return v.Rounds.FollowPause()
+		return v.Rounds.BeginWithMissing(r.forVisit())
 	}
-	return !v.HasEntry() && r.client != packageManager
+	return !v.HasEntry() && r.client != packageManager && !r.forVisit().Continues
 }
 
 // hasOwnConnection reports whether the request's connection is that of one command, which asks for nothing twice.

@@ -2,7 +2,7 @@ package visit
 
 import "slices"
 
-// A Connection is one of apt's, pacman's or uv's, with no proxy between. It belongs to one command, so it keeps to that command's version
+// A Connection is one of apt's, pacman's, pip's or uv's, with no proxy between. It belongs to one command, so it keeps to that command's version
 // when the visit moves on a guess, or for another machine at the address. The zero value has been given nothing.
 type Connection struct {
 	version  uint64
@@ -30,7 +30,7 @@ func (c *Connection) Choose(r Request, visit Offer) uint64 {
 
 // Place returns a request with what its connection shows. Each answer to a client that asks in turn then names the same version.
 func (c *Connection) Place(r Request) Request {
-	r.Continues = !r.Overlaps && len(c.entries) > 0 && !slices.Contains(c.entries, r.Path) && !c.overlaps
+	r.Continues = r.Continues || !r.Overlaps && len(c.entries) > 0 && !slices.Contains(c.entries, r.Path) && !c.overlaps
 	return r
 }
 

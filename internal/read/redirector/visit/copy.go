@@ -15,7 +15,7 @@ func (t Trail) copiesAgain(r Request, quiet time.Duration) bool {
 		return false
 	}
 	isFree := quiet >= Pause && len(t.Owed) == 0 || t.hasCopied() && (t.Stale > Patience || !slices.ContainsFunc(t.Reads, isNoFolder))
-	return isFree && slices.Contains(t.Folders, nameOf(r.Path)) || t.hasCopied() && t.Stale > MaxStale
+	return isFree && slices.Contains(t.Folders, r.Path) || t.hasCopied() && t.Stale > MaxStale
 }
 
 func (t Trail) hasCopied() bool { return t.Copying && slices.ContainsFunc(t.Reads, Read.isFolder) }
@@ -29,8 +29,12 @@ func (t *Trail) noteListing(r Request, quiet time.Duration) {
 	if len(t.Reads) == 0 {
 		t.Rounds = Rounds{}
 	}
-	if name := nameOf(r.Path); !r.Follows && (len(t.Reads) == 0 || quiet >= Pause && (r.Syncs || t.hasCopied())) && !slices.Contains(t.Folders, name) {
-		t.Folders = append(slices.Clone(t.Folders[max(len(t.Folders)-maxFolders+1, 0):]), name)
+	if r.Syncs { // which will come to those beneath in mid-copy
+		t.Folders = slices.DeleteFunc(slices.Clone(t.Folders), func(folder string) bool { return folder != r.Path && strings.HasPrefix(folder, r.Path) })
+	}
+	begins := !r.Follows && (len(t.Reads) == 0 || r.Syncs && !t.Copying || quiet >= Pause && (r.Syncs || t.hasCopied()))
+	if begins && len(r.Path) <= maxPath && !slices.Contains(t.Folders, r.Path) {
+		t.Folders = append(slices.Clone(t.Folders[max(len(t.Folders)-maxFolders+1, 0):]), r.Path)
 	}
 	t.Copying = true
 }

@@ -89,7 +89,7 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 		}
 	}
 	// uv asks for each page once, in any order after the first, and in mid-command it has a connection.
-	if last := lastRound(o.Turns); r.Opens && quiet >= Pause && len(last) > 0 && last[0].Name == name {
+	if last := lastRound(o.Turns); r.Opens && !r.Builds && quiet >= Pause && len(last) > 0 && last[0].Name == name {
 		return true, true
 	}
 	needed := otherRounds
@@ -236,8 +236,12 @@ func (o Rounds) mayBeChilds(r Request, quiet time.Duration) bool {
 	return r.Builds && (o.Listed || quiet < Pause && slices.ContainsFunc(run, func(t Turn) bool { return t.AfterList }))
 }
 
-// FollowPause reports whether the last turn did.
-func (o Rounds) FollowPause() bool { return len(o.Turns) > 0 && o.Turns[len(o.Turns)-1].Gap >= Pause }
+// BeginWithMissing reports whether the request of the last turn, whose page was missing, begins a command.
+// It must follow a [Pause], and be the first on its connection, or repeat the one at which the last command failed.
+func (o Rounds) BeginWithMissing(r Request) bool {
+	n := len(o.Turns)
+	return n > 1 && o.Turns[n-1].Gap >= Pause && (r.Opens && !o.Turns[n-1].AfterList || o.Turns[n-1].isSameAs(o.Turns[n-2]))
+}
 
 // isRetry reports whether a request that follows a silence repeats the last turn at once, or after its answer failed.
 func (o Rounds) isRetry(r Request, quiet time.Duration) bool {

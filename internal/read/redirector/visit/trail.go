@@ -20,8 +20,8 @@ type Trail struct {
 	Rounds Rounds        `json:"rounds,omitzero"`
 	// Next, if it is above the visit's version, is that to which the command under way is expected to move.
 	Next uint64 `json:"next,omitempty"`
-	// Folders stand for those whose listings seem to have begun a command, by a tool that copies them.
-	Folders []uint32 `json:"folders,omitempty"`
+	// Folders are those whose listings seem to have begun a command, by a tool that copies them.
+	Folders []string `json:"listed,omitempty"`
 	// Copying says that such a tool has listed any folder.
 	Copying bool `json:"copying,omitempty"`
 	// Refused says that a request has been refused, since the visit's version is gone.
