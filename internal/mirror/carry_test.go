@@ -188,37 +188,55 @@ func TestTheOriginObjectsThoughTheNodeThatWasToldHasRestarted(t *testing.T) {
 	})
 }
 
+// restoreAfter backs up a site of a one-node origin, has it offer version 2 after a turn, and restores it once the origin has been through something.
+func restoreAfter(t *testing.T, away turn, upset func(*testing.T, *testcluster.Cluster)) {
+	t.Parallel()
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
+		config := func() Config { return Config{Repo: origin.RepoFile, Data: t.TempDir()} }
+		first, second := start(t, config()), start(t, config())
+		front := newBalancer(t, first.url)
+		c := withSource(config(), front.url)
+		origin.Publish(map[string]string{"file": "1"})
+		m := startSite(t, c)
+		m.await(1)
+		m.stop()
+		backup := copyOf(t, c)
+
+		m = startSite(t, away(c, front, second.url))
+		origin.Publish(map[string]string{"file": string(noise(2, 1<<20))})
+		m.await(2)
+		m.stop()
+		upset(t, origin)
+
+		front.Store(first.url)
+		backup.DownloadLimit = 1000
+		startSite(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+	})
+}
+
 func TestTheOriginObjectsThoughItsOnlyNodeHasRestarted(t *testing.T) {
 	for name, away := range map[string]turn{"behind a balancer": drain, "left, and never reached again": moveAway} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
-				config := func() Config { return Config{Repo: origin.RepoFile, Data: t.TempDir()} }
-				first, second := start(t, config()), start(t, config())
-				front := newBalancer(t, first.url)
-				c := withSource(config(), front.url)
-				origin.Publish(map[string]string{"file": "1"})
-				m := startSite(t, c)
-				m.await(1)
-				m.stop()
-				backup := copyOf(t, c)
-
-				m = startSite(t, away(c, front, second.url))
-				origin.Publish(map[string]string{"file": string(noise(2, 1<<20))})
-				m.await(2)
-				m.stop()
+			restoreAfter(t, away, func(_ *testing.T, origin *testcluster.Cluster) {
 				for range 2 {
 					origin.Nodes[0].Stop()
 					origin.Nodes[0].Start()
 					origin.Nodes[0].AwaitVersion(2)
 				}
-
-				front.Store(first.url)
-				backup.DownloadLimit = 1000
-				startSite(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
 			})
 		})
 	}
+}
+
+func TestTheOriginObjectsThoughItHasMovedToAnotherNode(t *testing.T) {
+	restoreAfter(t, moveAway, func(t *testing.T, origin *testcluster.Cluster) {
+		old := origin.Nodes[0]
+		origin.AddMember().AwaitVersion(2)
+		time.Sleep(10 * time.Second)
+		check(t, origin.Admin.RemoveMember(t.Context(), old.Address))
+		old.Stop()
+		time.Sleep(time.Minute)
+	})
 }
 
 func TestAFarSiteWaitsForAnObjectionThatASilentServerHoldsUp(t *testing.T) {

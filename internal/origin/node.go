@@ -192,6 +192,7 @@ func Run(ctx context.Context, c Config, host Host) (err error) {
 		r.repair,
 		n.diskCheck.run,
 		n.carried.keepSaved,
+		n.inheritCarried,
 		n.publishes.possession.ForgetEnded,
 	}
 	for _, loop := range loops {

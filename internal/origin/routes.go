@@ -104,6 +104,7 @@ func (n *node) peerRoutes(mux *http.ServeMux, callers http.Handler) {
 	syncCall.Handle(calls, n.leadership.serveSync)
 	reportedTable.call.Handle(calls, reportedTable.server(n.registrar))
 	relayTable.call.Handle(calls, relayTable.server(n.registrar))
+	carriedCall.Handle(calls, n.carried.serve)
 	leadersRecordsCall.Handle(calls, n.registrar.records().serveLeaders)
 	savedRecordsCall.Handle(calls, n.registrar.records().serveSaved)
 	n.succession.Handle(calls)

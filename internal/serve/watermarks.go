@@ -126,8 +126,17 @@ type WatermarkTable struct {
 // NewWatermarkTable returns one with what [WatermarkTable.Encode] gave, if anything.
 func NewWatermarkTable(encoded []byte) *WatermarkTable {
 	t := &WatermarkTable{byID: map[string]wire.Watermark{}}
-	_ = json.Unmarshal(encoded, &t.byID) // or it has heard nothing
+	t.Merge(encoded)
 	return t
+}
+
+// Merge adds what another table's [WatermarkTable.Encode] gave.
+func (t *WatermarkTable) Merge(encoded []byte) {
+	var others map[string]wire.Watermark
+	_ = json.Unmarshal(encoded, &others) // or that has heard nothing
+	for id, heard := range others {
+		t.raise(id, heard)
+	}
 }
 
 // Encode gives the same bytes until the table changes.

@@ -10,7 +10,7 @@ State: partly fixed (it now takes an origin that can't be asked, too; no rule en
 
 **Fix.** The new source [carries the retraction to the origin](../rebooted-mirrors.md#the-origin-behind-every-source), and the old one asks there.
 
-**What remains.** The origin objects only if it was told, remembers, and can be asked. So `/latest` still goes back if the restore falls in an outage, if all nodes crashed within a minute of being told, or if a server on the way runs 0.8.0.
+**What remains.** The origin objects only if it was told, remembers, and can be asked. So `/latest` still goes back if the restore falls in an outage, if all nodes crashed within a minute of being told, [after a recovery](moved-or-recovered-origin-lets-a-restored-site-go-back.md), or if a server on the way runs 0.8.0.
 
 **Nodes that restart.** They used to forget, and a second reader saw that the proof below doesn't cover that. A watermark that *vouches* must not come from a disk, which can go back. But a carried one only objects, so an old copy is merely less use.
 Nodes now keep those in a second table, which only carried requests see, and save it each minute and when they stop. That costs one write a minute while sites follow new versions, of about 45 bytes a name.

@@ -102,6 +102,30 @@ func TestKnownANodeThatMissesTheWaitAfterAnElectionByAllCounts(t *testing.T) {
 	testbug.Known(t, "second-start-beside-a-full-node-never-resumes", fault)
 }
 
+func TestKnownPublishingResumesBesideAFullNodeUnderALeaderThatKeptItsMark(t *testing.T) {
+	var fault error
+	problem := newWorld(1, 3).play(func(w *world) {
+		nodes := w.found()
+		nodes[1].stuckFetch = true
+		w.commit(second)
+		w.wait(second)
+		for _, n := range nodes[1:] {
+			n.reboot()
+			n.start()
+		}
+		w.wait(100 * second)
+		if !nodes[2].replica.proven() {
+			fault = errors.New("all have been back for 100 s, and the sound follower doesn't count")
+			nodes[2].vouch()
+		}
+		w.commit(10 * second)
+	})
+	if problem != "" {
+		t.Fatal(problem)
+	}
+	testbug.Known(t, "two-reboots-beside-a-proven-leader-never-resume", fault)
+}
+
 // A disk that was rolled back must not pass for current merely because its node has voted.
 func TestRandomHistoriesOfPowerCutsBesideStuckNodes(t *testing.T) {
 	for _, size := range []int{3, 5} {
