@@ -125,7 +125,7 @@ Each part was taken out by itself.
 
 ### Are the new limits limits?
 
-A limit that has a fix is a bug. Each that 0.9.0 adds or rewords was compared with its page. None of the fixes below was built for this reading.
+A limit that has a fix is a bug. Each that 0.9.0 adds or rewords was compared with its page. The reader built none of the fixes below. Others have since built most of the first and the third.
 
 These have a fix, or their page shows only a cost:
 
@@ -141,3 +141,18 @@ These have a fix, or their page shows only a cost:
 
 For these the page shows two histories that no rule can tell apart: a stage that lands before an unreachable node is heard; a forgotten embargo; the names of versions that can't be found; names that a retired key uses up;
 keyless servers in a takedown's report; a source that is closed throughout; a shared visit; the wait beside a silent node; the 503 after a boot in an outage; rclone's ranges; clocks that are all ahead; and a sibling's identical page.
+
+### Changed since then
+
+| Test | Verdict |
+|---|---|
+| The judge and [the refusals of retries](bugs/lab-takes-a-retrys-right-refusal-for-a-fault.md) | Rightly looser: each is in the manual, and fails a run without its cause. The first form had **one gap**, the other way: a landing with no `--id` whose stage had grown still failed the run. That is closed. A retry that is told of its first run now counts as acknowledged, so its version is checked too. |
+| `TestWhoeverOnlyClaimsToBeAMirrorGetsHalf…` | **Weaker, with the design.** Mirrors with no pass go ahead of readers again, as 0.8.0 promised. So readers' half is now an expected failure, and a mirror with a pass must get 0.42 of the link beside claims, not 0.85. |
+| `TestASiblingOfARevertedJob…` | Follows the design. Its `index.html` beside a pacman package was the loss, and is now a row of the test of refusals. It has more kinds of repository. |
+| `TestADamagedStageTakesAdditions…` | Was expected to fail, and is stricter. It no longer times publishes beside an addition that is stuck, since none is. |
+| The expected failures of uv, `rclone copyto`, the rpm copy, signed dnf 5, a deletion's rerun, a later file behind a symlink, and a burst's stamp | Each now passes, with its demand or more. uv gets a connection for each command and wget a `Referer`, as the real ones have. Behind a proxy uv is a command behind once. |
+| `TestKnownARestoredVisitOfUnchangedFiles…` | Its demand would have mixed a download with its sums after a power cut. The new test wants fresh sums after a clean stop, and old ones after a crash. |
+| `TestWhichWgetIsRedirected` | Follows the design, with more rows |
+| `TestARecoveryHoldsALargeRevert…` | Stricter. It had made one file and not 101, since `sh` doesn't expand braces. No other script in `e2e` uses them. |
+| `TestRandomHistoriesOfPowerCutsBesideStuckNodes` | A third of its rollbacks are now to an empty disk, so the same seeds give other histories. The checks are the same. |
+| `TestAnOldMirrorCountsOnlyIf…`, `TestOnlyAMirrorsPassCounts` | The same assertions |
