@@ -1,6 +1,6 @@
 # A pip that builds source packages is mixed
 
-State: fixed, but for a build that is slow to get its tools
+State: fixed, but for a slow build behind a proxy, or one whose child follows no source package
 
 **Found by** a model that compared the rules for polls with what pip sends. 0.8.0 has it.
 
@@ -14,5 +14,5 @@ State: fixed, but for a build that is slow to get its tools
 
 **Cost.** A pip whose last request was for a source package, as without build isolation, can be up to three commands behind.
 
-**What remains.** A child that takes 3 s over one tool, and then asks for the changed page, sends just what a build and the next command would. So does a local project's build. Both are [commands that look like polls](command-that-looks-like-a-poll-is-mixed.md).
+**What remains.** [Behind a proxy](pip-whose-build-needs-a-large-wheel-is-mixed.md), a child that takes 3 s over one tool, and then asks for the changed page, sends just what a build and the next command would. So does a local project's build, or a second child for tools that the build names late. `TestKnownPipsSlowBuildBehindAProxyKeepsItsVersion` shows the first. All are [commands that look like polls](command-that-looks-like-a-poll-is-mixed.md).
 To hold every visit that has ever built would leave stale the commonest use, which is to publish a source package and install it again.

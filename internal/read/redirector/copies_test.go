@@ -221,3 +221,45 @@ func TestEachRcloneCatHasTheNewestVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestEachCopyThatItsUserGaveARefererHasTheNewestVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		for _, text := range []string{"1", "2", "3"} {
+			s.replace(text, "r/sub/SHA256SUMS")
+			time.Sleep(visit.Pause)
+			s.wantStatus(http.StatusOK, "/r/", linked...)
+			s.replace("meanwhile", "r/sub/SHA256SUMS")
+			time.Sleep(visit.Pause)
+			s.wantStatus(http.StatusOK, "/r/sub/", linked...)
+			s.wantBody(text, "/r/sub/SHA256SUMS", linked...)
+		}
+	})
+}
+
+func TestASlowCopyThatComesToAFolderOfAnEarlierOneKeepsItsVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.wantStatus(http.StatusOK, "/iso/", "User-Agent", wget)
+		s.wantStatus(http.StatusOK, "/", "User-Agent", wget)
+		s.replace("two", "iso/x.iso")
+		time.Sleep(visit.Pause)
+		s.wantStatus(http.StatusOK, "/iso/", linked...)
+		s.wantBody("one", "/iso/x.iso", linked...)
+	})
+}
+
+func TestAJobThatCopiesThePoolFirstThenSyncsTheNewestVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		for _, text := range []string{"1", "2", "3"} {
+			s.replace(text, "r/pool/a", "r/Packages")
+			time.Sleep(visit.Pause)
+			for _, folder := range []string{"/r/pool/", "/r/", "/r/pool/"} {
+				s.wantStatus(http.StatusOK, folder, rclone...)
+			}
+			s.wantBody(text, "/r/Packages", rclone...)
+			time.Sleep(visit.Patience / 2)
+		}
+	})
+}

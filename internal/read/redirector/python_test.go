@@ -138,3 +138,21 @@ func TestANewProjectAfterALargeWheelMovesNoCommand(t *testing.T) {
 		})
 	}
 }
+
+func TestPipsBuildThatTakesLongOverAToolKeepsItsVersion(t *testing.T) {
+	pip := []string{"User-Agent", "pip/24.0", "Accept", uv[3]}
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", append(projects, "src-1.tar.gz")...)
+		s.wantBody("1", "/simple/app/", pip...)
+		s.get("/src-1.tar.gz", pip...)
+		s.replace("2", "simple/app/index.html", "simple/a/index.html")
+		s.asOneCommand(func(child *door) {
+			for _, name := range []string{"b", "app"} {
+				child.wantBody("1", "/simple/"+name+"/", pip...)
+				time.Sleep(visit.Pause)
+			}
+		})
+		s.wantBody("1", "/simple/a/", pip...)
+	})
+}

@@ -53,8 +53,8 @@ type request struct {
 	client clientKind
 	// key stands for the client's address and User-Agent, and is the same at every redirector.
 	key peers.Key
-	// opens is [visit.Request.Opens].
-	opens bool
+	// These are [visit.Request]'s.
+	opens, reuses bool
 }
 
 func newRequest(x serve.Exchange, raw string) *request {
@@ -69,6 +69,7 @@ func newRequest(x serve.Exchange, raw string) *request {
 	r.setKind(r.kind)
 	if (strings.HasPrefix(x.UserAgent(), "uv/") || r.isPip()) && !r.isProxied() {
 		r.opens = serve.OfConnection[visit.Connection](x).Use()
+		r.reuses = !r.opens
 	}
 	return r
 }
@@ -117,7 +118,7 @@ func (r *request) forVisit() visit.Request {
 	// A recursive wget asks for this after its first page, with no Referer.
 	isAside := r.client == downloader && r.path == "robots.txt"
 	v := visit.Request{
-		Path: r.path, Looks: browses || hungUp || isAside, Continues: isAside, Opens: r.opens, Follows: r.followsLink(), Syncs: r.isRclone(), Builds: r.isPip(),
+		Path: r.path, Looks: browses || hungUp || isAside, Continues: isAside, Opens: r.opens, Reuses: r.reuses, Follows: r.followsLink(), Syncs: r.isRclone(), Builds: r.isPip(),
 		Copies: (r.client == downloader || r.isRclone()) && browses && !hungUp && !r.isHead(),
 	}
 	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())

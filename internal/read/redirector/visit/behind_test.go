@@ -48,3 +48,17 @@ func TestKnownASignedDnfsFirstCommandAfterARecoverySucceeds(t *testing.T) {
 	}
 	testbug.Known(t, "signed-dnf4-fails-once-after-a-recovery", fault)
 }
+
+// Behind a proxy no connection shows that the child, which has spent 3 s on a tool, is not the next command.
+func TestKnownPipsSlowBuildBehindAProxyKeepsItsVersion(t *testing.T) {
+	c := newClient(t, false)
+	c.ask(0, Request{Path: "app/", Builds: true})
+	c.Visit = c.Building()
+	c.ask(second, Request{Path: "same/entry", Builds: true})
+	c.newest++
+	var fault error
+	if got := c.ask(Pause, Request{Path: "app/", Builds: true}); got != 1 {
+		fault = fmt.Errorf("it moves to version %d", got)
+	}
+	testbug.Known(t, "pip-that-builds-source-packages-is-mixed", fault)
+}

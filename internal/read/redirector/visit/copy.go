@@ -11,11 +11,13 @@ import (
 
 // copiesAgain reports whether a request that follows a silence begins another copy. That waits for a [Pause] only if other machines' files may be at stake.
 func (t Trail) copiesAgain(r Request, quiet time.Duration) bool {
-	if !r.Copies || r.Follows {
+	if !r.Copies {
 		return false
 	}
-	isFree := quiet >= Pause && len(t.Owed) == 0 || t.hasCopied() && (t.Stale > Patience || !slices.ContainsFunc(t.Reads, isNoFolder))
-	return isFree && slices.Contains(t.Folders, r.Path) || t.hasCopied() && t.Stale > MaxStale
+	// Even a copy's first request may seem to follow a link, if its user has given it a Referer.
+	mayHurry := t.hasCopied() && !r.Follows
+	isFree := quiet >= Pause && len(t.Owed) == 0 || mayHurry && (t.Stale > Patience || !slices.ContainsFunc(t.Reads, isNoFolder))
+	return isFree && slices.Contains(t.Folders, r.Path) || mayHurry && t.Stale > MaxStale
 }
 
 func (t Trail) hasCopied() bool { return t.Copying && slices.ContainsFunc(t.Reads, Read.isFolder) }
@@ -29,12 +31,18 @@ func (t *Trail) noteListing(r Request, quiet time.Duration) {
 	if len(t.Reads) == 0 {
 		t.Rounds = Rounds{}
 	}
-	if r.Syncs { // which will come to those beneath in mid-copy
-		t.Folders = slices.DeleteFunc(slices.Clone(t.Folders), func(folder string) bool { return folder != r.Path && strings.HasPrefix(folder, r.Path) })
+	begins := (r.Syncs || r.Follows) && !t.Copying || !r.Follows && (len(t.Reads) == 0 || quiet >= Pause && (r.Syncs || t.hasCopied()))
+	t.Folders = slices.Clone(t.Folders)
+	for i, folder := range t.Folders {
+		switch {
+		case folder+"/" == r.Path:
+			t.Folders[i] = r.Path
+		case folder != r.Path && strings.HasPrefix(folder, r.Path):
+			t.Folders[i], begins = strings.TrimSuffix(folder, "/"), true
+		}
 	}
-	begins := !r.Follows && (len(t.Reads) == 0 || r.Syncs && !t.Copying || quiet >= Pause && (r.Syncs || t.hasCopied()))
 	if begins && len(r.Path) <= maxPath && !slices.Contains(t.Folders, r.Path) {
-		t.Folders = append(slices.Clone(t.Folders[max(len(t.Folders)-maxFolders+1, 0):]), r.Path)
+		t.Folders = append(t.Folders[max(len(t.Folders)-maxFolders+1, 0):], r.Path)
 	}
 	t.Copying = true
 }

@@ -211,7 +211,7 @@ func isUnbroken(round []Turn) bool {
 
 // add notes a request that follows a silence.
 func (o *Rounds) add(r Request, quiet time.Duration, seen company, prompted bool) {
-	turn := Turn{Name: nameOf(r.Path), Gap: quiet, AfterList: o.Listed, Company: seen, Prompted: prompted}
+	turn := Turn{Name: nameOf(r.Path), Gap: quiet, AfterList: o.Listed || o.staysInBuild(r), Company: seen, Prompted: prompted}
 	o.Listed, o.Together = false, o.Together || seen == together
 	if len(o.Turns) == 0 {
 		o.First = turn.Name
@@ -230,10 +230,14 @@ func (o *Rounds) add(r Request, quiet time.Duration, seen company, prompted bool
 	o.Turns = o.Turns[max(len(o.Turns)-maxTurns, 0):]
 }
 
-// mayBeChilds reports whether a request is the first after a source package, or follows that one with no [Pause].
+// mayBeChilds reports whether a request is the first after a source package, or follows that one with no [Pause] or no new connection.
 func (o Rounds) mayBeChilds(r Request, quiet time.Duration) bool {
 	run := o.Turns[max(lastIndexFunc(o.Turns, func(t Turn) bool { return t.Gap >= Pause }), 0):]
-	return r.Builds && (o.Listed || quiet < Pause && slices.ContainsFunc(run, func(t Turn) bool { return t.AfterList }))
+	return r.Builds && (o.Listed || o.staysInBuild(r) || quiet < Pause && slices.ContainsFunc(run, func(t Turn) bool { return t.AfterList }))
+}
+
+func (o Rounds) staysInBuild(r Request) bool {
+	return r.Builds && r.Reuses && len(o.Turns) > 0 && o.Turns[len(o.Turns)-1].AfterList
 }
 
 // BeginWithMissing reports whether the request of the last turn, whose page was missing, begins a command.

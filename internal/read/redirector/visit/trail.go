@@ -21,6 +21,7 @@ type Trail struct {
 	// Next, if it is above the visit's version, is that to which the command under way is expected to move.
 	Next uint64 `json:"next,omitempty"`
 	// Folders are those whose listings seem to have begun a command, by a tool that copies them.
+	// One lacks its last slash while the copy of a folder above it has yet to come to it.
 	Folders []string `json:"listed,omitempty"`
 	// Copying says that such a tool has listed any folder.
 	Copying bool `json:"copying,omitempty"`
