@@ -55,7 +55,7 @@ var callProbes = map[string]callProbe{
 // callsWithNoFiles are the other paths, without "/v1/". No reply of theirs has a file's bytes.
 var callsWithNoFiles = strings.Fields(`backup/inventory backup/roots begin check-in fence foretell found grant grant2
 	grants/expired grants/list grants/suspended immutable keys late late/wanted leads left-behind left-behind/stages left-behind/tail members members/add members/remove members/vouch missing
-	peer/ peer/catch-up peer/check-stage peer/clock peer/settle-dates peer/contact peer/cpu-share peer/echo peer/fast peer/fetch peer/fit peer/fleet peer/log peer/new-nodes peer/piece peer/push peer/read-back
+	peer/ peer/carried peer/catch-up peer/check-stage peer/clock peer/settle-dates peer/contact peer/cpu-share peer/echo peer/fast peer/fetch peer/fit peer/fleet peer/log peer/new-nodes peer/piece peer/push peer/read-back
 	peer/relay peer/relays peer/resend peer/room peer/room-with peer/root peer/shown peer/takedowns peer/told
 	piece pledge publish publish2 publish3 publish4 rebuild record renew revoke revoke2 rotate settle stage/drop stage/open stage/read stage/resume stage/spread stages
 	tag takedowns takedowns/add takedowns/lift unpublished upload warrants
