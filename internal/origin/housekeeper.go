@@ -7,10 +7,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborline/slipway/internal/base/delay"
 	"github.com/harborline/slipway/internal/format/object"
 	"github.com/harborline/slipway/internal/origin/consensus"
 	"github.com/harborline/slipway/internal/origin/refkeeper"
 	"github.com/harborline/slipway/internal/origin/state"
+	"github.com/harborline/slipway/internal/store/refs"
 	"github.com/harborline/slipway/internal/transfer/bulletin"
 )
 
@@ -28,6 +30,7 @@ func (h *housekeeper) run(ctx context.Context) {
 	defer warming.Wait()
 	warming.Go(func() { h.replica.keepIndexesWarm(ctx) })
 	interval := min(max(h.retention/16, 250*time.Millisecond), 5*time.Second)
+	warming.Go(func() { h.keepStagesFetched(ctx, interval) })
 	warn := warnOnce(h.replica.log, "housekeeping failed")
 	for ctx.Err() == nil {
 		erased := h.replica.board.State().Erased
@@ -49,6 +52,20 @@ func (h *housekeeper) run(ctx context.Context) {
 		_, _ = h.replica.board.Wait(waiting, func(s *bulletin.State) bool { return s.Erased > erased })
 		cancel()
 	}
+}
+
+// keepStagesFetched gets the stages that a start went without. The other nodes hide those while there is no leader.
+func (h *housekeeper) keepStagesFetched(ctx context.Context, interval time.Duration) {
+	warn := warnOnce(h.replica.log, "can't fetch a stage that this node lacks")
+	delay.Every(ctx, interval, func() {
+		for _, tree := range h.replica.stages().Trees() {
+			if release, held := h.replica.store.AcquireRef(refs.Hashed(refs.Stage, tree)); held {
+				release()
+			} else if status := h.raft.Status(); status.Proven && status.Leader.ID != 0 {
+				warn(ctx, h.replica.fetchStages(ctx, []object.ID{tree}, 0, false))
+			}
+		}
+	})
 }
 
 // compactLog stops lagging followers being sent the entries and snapshots that name expired trees.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -268,6 +269,32 @@ func TestADamagedStageTakesAdditionsOnceNodesHaveJoined(t *testing.T) {
 		landed, err := landStage(t, client, *removed.Staged)
 		check(t, err)
 		wantFiles(t, added[0], landed.Version, want)
+	})
+}
+
+func TestANodeThatStartsOnAnEmptyStoreWithNoLeaderGetsItsStages(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		want := files{"a": noise(1, 1000)}
+		c.Publish(files{"f": "one"})
+		at := stageFiles(t, c.Client(c.AdminKey), "s", want)
+		time.Sleep(2 * time.Second)
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		emptied := c.Nodes[2]
+		check(t, os.RemoveAll(filepath.Join(emptied.Dir, store.DirName)))
+		emptied.Start()
+		for _, n := range c.Nodes[:2] {
+			n.Distance(300 * time.Millisecond) // so that it asks before they have a leader
+			n.Start()
+		}
+		time.Sleep(time.Minute)
+		emptied.Stop()
+		objects := testrepo.Must(store.Open(filepath.Join(emptied.Dir, store.DirName), store.Options{}))
+		defer objects.Close()
+		if held, _ := objects.Has(object.Sum([]byte(want["a"]))); !held {
+			t.Errorf("it lacks the file of %v", at)
+		}
 	})
 }
 
