@@ -263,3 +263,18 @@ func TestAJobThatCopiesThePoolFirstThenSyncsTheNewestVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestASyncThatFetchesAnEarlierCommandsFileKeepsItsVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/a.iso", "r/sums.txt")
+		s.wantBody("1", "/r/sums.txt", rclone...)
+		s.replace("2", "r/a.iso", "r/sums.txt")
+		time.Sleep(visit.Pause)
+		listed := s.get("/r/", rclone...).Get("Slipway-Version")
+		time.Sleep(visit.Pause)
+		if got := s.get("/r/sums.txt", rclone...).Get("Slipway-Version"); got != listed {
+			t.Errorf("it lists version %s, and gets the sums of %s", listed, got)
+		}
+	})
+}

@@ -1,7 +1,9 @@
 package redirector
 
 import (
+	"fmt"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -154,5 +156,24 @@ func TestPipsBuildThatTakesLongOverAToolKeepsItsVersion(t *testing.T) {
 			}
 		})
 		s.wantBody("1", "/simple/a/", pip...)
+	})
+}
+
+func TestUvThatAsksForANewProjectBesideAnotherHasOneVersion(t *testing.T) {
+	simulateThree(t, func(s *site, doors []*door) {
+		for i := range 20 {
+			headers, name := []string{"User-Agent", fmt.Sprint("uv/", i), "Accept", uv[3]}, fmt.Sprint("simple/new", i, "/")
+			s.replace(fmt.Sprint("old", i), projects...)
+			doors[0].get("/simple/b/", headers...)
+			s.replace(fmt.Sprint("new", i), append(projects, name+"index.html")...)
+			time.Sleep(visit.Pause)
+			var app, added response
+			var asking sync.WaitGroup
+			asking.Go(func() { added = doors[0].get("/"+name, headers...) })
+			asking.Go(func() { app = doors[0].get("/simple/app/", headers...) })
+			if asking.Wait(); added.status == http.StatusOK && added.body != app.body {
+				t.Fatalf("it gets %s beside %s", added.body, app.body)
+			}
+		}
 	})
 }

@@ -124,15 +124,6 @@ func (r *request) forVisit() visit.Request {
 	return v.From(r.Method, r.UserAgent(), r.kind, r.isLoose())
 }
 
-// mayGetNewFile reports whether the request may move its visit to a version that has the file which it lacks.
-// A new project's page may do so only as a command's first, since the others have been old.
-func (r *request) mayGetNewFile(v visit.Visit) bool {
-	if serve.IsPythonInstaller(r.Request) {
-		return v.Rounds.BeginWithMissing(r.forVisit())
-	}
-	return !v.HasEntry() && r.client != packageManager && !r.forVisit().Continues
-}
-
 // hasOwnConnection reports whether the request's connection is that of one command, which asks for nothing twice.
 func (r *request) hasOwnConnection() bool {
 	return !r.isProxied() && (r.isApt() || strings.HasPrefix(r.UserAgent(), "pacman/"))

@@ -103,12 +103,38 @@ func (t *treeHandler) findInVisit(r *request, asked visit.Request, connection *v
 		return from, err
 	case filename.IsVersioned(r.path):
 		from, err = t.findVersioned(ctx, r)
-	case t.offer.version() > version && r.mayGetNewFile(v):
-		from, err = t.findIn(ctx, t.offer.version(), r)
+	case t.offer.version() > version:
+		return t.findNew(r, asked, v, from)
 	}
 	if err == nil && from.entry.Kind != manifest.Absent && from.root.Version > version {
 		// A file that is new has a signature that is new.
 		_, err = t.enter(ctx, r.key, asked, func(v visit.Visit, _ visit.Offer) visit.Visit { return v.MovedTo(from.root.Version) })
+	}
+	return from, err
+}
+
+// findNew moves a visit to the newest version, if that has a file which is missing from its own.
+// A new project's page may do so only as a command's first, and until another has been given old.
+func (t *treeHandler) findNew(r *request, asked visit.Request, v visit.Visit, missing source) (source, error) {
+	isPage, isPlain := serve.IsPythonInstaller(r.Request), r.client != packageManager && !asked.Continues
+	mayMove := func(v visit.Visit) bool {
+		return isPage && v.Rounds.BeginWithMissing(asked) || !isPage && isPlain && !v.HasEntry()
+	}
+	if !mayMove(v) {
+		return missing, nil
+	}
+	from, err := t.findIn(r.Context(), t.offer.version(), r)
+	if err != nil || from.entry.Kind == manifest.Absent {
+		return from, err
+	}
+	v, err = t.enter(r.Context(), r.key, asked, func(v visit.Visit, _ visit.Offer) visit.Visit {
+		if mayMove(v) {
+			return v.MovedTo(from.root.Version)
+		}
+		return v
+	})
+	if v.Version < from.root.Version {
+		return missing, err
 	}
 	return from, err
 }

@@ -62,3 +62,16 @@ func TestKnownPipsSlowBuildBehindAProxyKeepsItsVersion(t *testing.T) {
 	}
 	testbug.Known(t, "pip-that-builds-source-packages-is-mixed", fault)
 }
+
+func TestAMissingPageBeginsNoCommandOnceAnotherHasBeenGiven(t *testing.T) {
+	c := newClient(t, false)
+	missing := Request{Path: "new/", Opens: true}
+	c.ask(0, Request{Path: "app/"})
+	c.newest++
+	if c.ask(Pause, missing); !c.Rounds.BeginWithMissing(missing) {
+		t.Error("alone it begins none")
+	}
+	if c.ask(0, Request{Path: "lib/", Opens: true}); c.Rounds.BeginWithMissing(missing) {
+		t.Error("it begins one after another page")
+	}
+}

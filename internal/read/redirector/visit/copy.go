@@ -28,7 +28,7 @@ func isNoFolder(read Read) bool { return !read.isFolder() }
 func (t *Trail) noteListing(r Request, quiet time.Duration) {
 	// The tool may first have asked for the folder as a file.
 	t.Reads = slices.DeleteFunc(slices.Clone(t.Reads), func(read Read) bool { return read.Path+"/" == r.Path })
-	if len(t.Reads) == 0 {
+	if len(t.Reads) == 0 || r.Syncs { // a file that rclone then fetches again is no poll
 		t.Rounds = Rounds{}
 	}
 	begins := (r.Syncs || r.Follows) && !t.Copying || !r.Follows && (len(t.Reads) == 0 || quiet >= Pause && (r.Syncs || t.hasCopied()))

@@ -240,11 +240,11 @@ func (o Rounds) staysInBuild(r Request) bool {
 	return r.Builds && r.Reuses && len(o.Turns) > 0 && o.Turns[len(o.Turns)-1].AfterList
 }
 
-// BeginWithMissing reports whether the request of the last turn, whose page was missing, begins a command.
+// BeginWithMissing reports whether a request whose page was missing has the last turn, and begins a command.
 // It must follow a [Pause], and be the first on its connection, or repeat the one at which the last command failed.
 func (o Rounds) BeginWithMissing(r Request) bool {
 	n := len(o.Turns)
-	return n > 1 && o.Turns[n-1].Gap >= Pause && (r.Opens && !o.Turns[n-1].AfterList || o.Turns[n-1].isSameAs(o.Turns[n-2]))
+	return n > 1 && o.Turns[n-1].Name == nameOf(r.Path) && o.Turns[n-1].Gap >= Pause && (r.Opens && !o.Turns[n-1].AfterList || o.Turns[n-1].isSameAs(o.Turns[n-2]))
 }
 
 // isRetry reports whether a request that follows a silence repeats the last turn at once, or after its answer failed.
