@@ -483,8 +483,9 @@ func TestNoClientIsSentToAListAheadOfItsWholePool(t *testing.T) {
 
 func TestKnownNoDoubtfulListLands(t *testing.T) {
 	for bug, c := range map[string]struct{ head, send string }{
-		"list-lands-ahead-of-its-whole-pool":          {"", "Packages=Filename:pool/a"},
-		"cut-apt-list-lands-in-place-of-an-empty-one": {"pool/a= Packages=", "Packages=Package:a,Filename:pool/a,Description:it_is_cu"},
+		"list-lands-ahead-of-its-whole-pool":             {"", "Packages=Filename:pool/a"},
+		"first-release-lands-without-some-architectures": {"Packages=1", "Release=MD5Sum:,_00_1_Packages,_00_1_i386/Packages"},
+		"cut-apt-list-lands-in-place-of-an-empty-one":    {"pool/a= Packages=", "Packages=Package:a,Filename:pool/a,Description:it_is_cu"},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			m := newMemory(t)
