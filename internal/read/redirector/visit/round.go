@@ -10,7 +10,9 @@ const (
 	// A command begins again at the visit's first entry point after sameRounds of the same, and at another after otherRounds.
 	// One entry point alone takes loneRounds, since dnf and apt try it four times.
 	sameRounds, otherRounds, loneRounds = 2, 3, 4
-	maxTurns                            = sameRounds * maxReads
+	// signedRounds is more than a dnf makes that is stopped at its prompt, and run again.
+	signedRounds = 3
+	maxTurns     = sameRounds * maxReads
 )
 
 // Rounds are the entry points that a visit has lately asked for. They are for the one guess, without which a client that polls
@@ -138,7 +140,7 @@ func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, held, given []Rea
 		return false
 	}
 	round, again := lastRound(turns[:pause]), 0
-	if mayFollowPrompt(round, held, given) {
+	if mayFollowPrompt(turns[:pause], held, given) {
 		return false
 	}
 	for _, turn := range turns[pause:] {
@@ -153,13 +155,16 @@ func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, held, given []Rea
 }
 
 // mayFollowPrompt reports whether dnf may be fetching entry points again that it has imported a key for. It has then read their signatures and
-// not their lists, as it also does when nothing is new. But only a poll does that twice, with all the changed ones in the second round.
-func mayFollowPrompt(round []Turn, held, given []Read) bool {
+// not their lists, as it also does when nothing is new. But a poll does that round after round, and leaves none of the changed ones out.
+func mayFollowPrompt(turns []Turn, held, given []Read) bool {
+	last := lastRound(turns)
+	before := lastRound(turns[:len(turns)-len(last)])
 	isLeftOut := func(read Read) bool {
-		return read.Quiet <= Linger && !slices.ContainsFunc(round, Turn{Name: nameOf(read.Path)}.isSameAs)
+		turn := Turn{Name: nameOf(read.Path)}
+		return read.Quiet <= Linger && (!slices.ContainsFunc(last, turn.isSameAs) || !slices.ContainsFunc(before, turn.isSameAs))
 	}
 	return slices.ContainsFunc(held, func(read Read) bool {
-		return read.Checking && (read.Checks < 2 || slices.ContainsFunc(given, isLeftOut))
+		return read.Checking && (read.Checks < signedRounds || slices.ContainsFunc(given, isLeftOut))
 	})
 }
 
