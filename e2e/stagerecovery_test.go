@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 func TestABackupFromBeforeAnEarlierRecoveryGivesItsStages(t *testing.T) {
@@ -123,6 +125,31 @@ func TestAJobThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) 
 	d.wantExit(2, "would undo the revert", strings.Replace(rerunScripts, "echo bad", "echo rebuilt", 1)+"named 3 1000000001 job")
 	d.wantExit(2, "would undo the revert", rerunScripts+"plain job 1000000001")
 	d.sh("echo mended >out/job; slipway publish out --base 1000000001 --key ci.key --state mended")
+}
+
+// recoverOldRevert recovers from a mirror that has a job and its revert, as release 0.8.0 left that: with nothing but its message.
+func recoverOldRevert(t *testing.T, message string) *disaster {
+	d := newDisaster(t)
+	for i, step := range []string{"slipway grant publisher ci -o ci.key; named 1 1 job", "slipway publish --delete named-job --overwrite -m '" + message + "'"} {
+		d.sh(rerunScripts+"%s", step)
+		d.awaitLatest(d.mirror, i+2)
+	}
+	d.loseDisk()
+	d.recover(true, "holds the content of version 3", "--mirror http://"+d.mirror)
+	d.origin.Nodes[0].Start()
+	d.sh("slipway grant resume ci")
+	return d
+}
+
+func TestARevertThatNoCheckpointListsIsNotUndoneAfterARecovery(t *testing.T) {
+	d := recoverOldRevert(t, "revert 2")
+	d.wantExit(2, "would undo the revert", rerunScripts+"named 2 1000000001 job")
+	d.sh(rerunScripts + "plain other 1000000001")
+}
+
+func TestKnownARevertWithItsOwnMessageThatNoCheckpointListsIsNotUndone(t *testing.T) {
+	rerun := recoverOldRevert(t, "it was bad").sh(rerunScripts + "named 2 1000000001 job >/dev/null && echo landed || echo refused")
+	testbug.Known(t, "recovery-lets-a-rerun-undo-a-revert-made-on-0.8", unless(rerun, "refused"))
 }
 
 func TestADeletionThatOnlyAMirrorKnowsOfUndoesNoRevertWhenItIsRunAgain(t *testing.T) {

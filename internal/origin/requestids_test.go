@@ -241,7 +241,11 @@ func TestASiblingOfARevertedJobRewritesItsPackageManagersIndexes(t *testing.T) {
 // Release 0.8.0 kept a job's request as it did any other key's, and so as the first run's is kept here.
 func TestAJobThatRelease8TookUndoesNoRevertUnderANewKey(t *testing.T) {
 	t.Parallel()
-	for _, stage := range []string{"", "incoming"} {
+	for _, run := range []struct {
+		stage      string
+		recoveries int
+	}{{"", 0}, {"incoming", 0}, {"incoming", 2}} {
+		stage := run.stage
 		testcluster.Simulate(t, testcluster.Options{Nodes: 1}, func(t *testing.T, c *cluster) {
 			c.Publish(files{"first": "version"})
 			job := func(id string) change {
@@ -255,6 +259,12 @@ func TestAJobThatRelease8TookUndoesNoRevertUnderANewKey(t *testing.T) {
 				first = testrepo.Must(landStage(t, c.Client(c.AdminKey), *first.Staged))
 			}
 			testrepo.Must(change{Request: request{Revert: first.Version}}.Send(t.Context(), c.Client(c.AdminKey)))
+			for range run.recoveries {
+				backUpAndLose(t, c, c.Nodes[0], func() {})
+				meet(c.Nodes[0])
+				c.Admin = testrepo.Must(admin.Open(c.RepoFile, c.AdminKey, time.Minute))
+				defer c.Admin.Close()
+			}
 			maker := testrepo.Must(admin.OpenFor(control.MayGrant, c.RepoFile, c.Grant(credential.Publisher, "ci"), time.Minute))
 			defer maker.Close()
 			key := t.TempDir() + "/key"

@@ -64,6 +64,8 @@ type decision struct {
 	// LandedIn is the version that took in a staged request's changes. Until then it is 0, and
 	// no checkpoint has the name, since mirrors could restore that but not the changes.
 	LandedIn uint64 `json:"landed_in,omitempty"`
+	// StagedAs is only of a request that a backup has restored.
+	StagedAs *StagedAs `json:"staged_as,omitempty"`
 }
 
 // awaitsLanding reports whether only a stage has the request's changes.

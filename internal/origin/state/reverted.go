@@ -155,14 +155,15 @@ func (r NamedRequest) WasSentAs(publisher, name string) bool {
 // RevertedNamed returns those that aren't known to be jobs'. Before [Version9] none was.
 func (s *State) RevertedNamed() (all []NamedRequest) {
 	for _, r := range s.Requests.Decisions {
-		if r.Job != "" || r.Name == "" || len(r.Reverted) == 0 {
+		if r.Job != "" || len(r.Reverted) == 0 {
 			continue
 		}
-		act := ActName{Version: r.Version}
-		if r.Staged != nil {
-			act = ActName{Revision: r.Staged.String()}
+		reverted := Reverted{Version: r.madeVersion(), Folders: r.Reverted}
+		if as := r.stagedAs(); as != nil {
+			all = append(all, NamedRequest{reverted, ActName{Revision: as.Revision}, as.Since, as.Name})
+		} else if r.Name != "" {
+			all = append(all, NamedRequest{reverted, ActName{Version: r.Version}, r.Version, r.Name})
 		}
-		all = append(all, NamedRequest{Reverted{Version: r.madeVersion(), Folders: r.Reverted}, act, r.Version, r.Name})
 	}
 	return all
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -19,10 +20,25 @@ type SavedDigest struct {
 	Digest   string                `json:"digest"`
 	Job      string                `json:"job,omitempty"`
 	Reverted []control.Path        `json:"reverted_in,omitempty"`
+	StagedAs *StagedAs             `json:"staged_as,omitempty"`
+}
+
+// StagedAs leads from a named request that made a revision, and isn't known to be a job's, to its act. That has its sender, but no name.
+type StagedAs struct {
+	Name     string `json:"name"` // a digest
+	Revision string `json:"revision"`
+	Since    uint64 `json:"since"`
+}
+
+func (r *decision) stagedAs() *StagedAs {
+	if r.StagedAs == nil && r.Job == "" && r.Name != "" && r.Staged != nil {
+		return &StagedAs{r.Name, r.Staged.String(), r.Version}
+	}
+	return r.StagedAs
 }
 
 func (r *decision) saved() SavedDigest {
-	saved := SavedDigest{Version: r.madeVersion(), Digest: r.Digest, Job: r.Job, Reverted: r.Reverted}
+	saved := SavedDigest{Version: r.madeVersion(), Digest: r.Digest, Job: r.Job, Reverted: r.Reverted, StagedAs: r.stagedAs()}
 	if r.awaitsLanding() {
 		saved.Staged = *r.Staged
 	}
@@ -67,7 +83,7 @@ func (s *State) restoreDigests(saved []SavedDigest, logged uint64, numberOf func
 			added = append(added, restored)
 		}
 		for _, r := range known[key] {
-			r.Job = cmp.Or(d.Job, r.Job)
+			r.Job, r.StagedAs = cmp.Or(d.Job, r.Job), cmp.Or(d.StagedAs, r.StagedAs)
 			if len(d.Reverted) > 0 {
 				r.Reverted = d.Reverted
 			}
@@ -104,7 +120,7 @@ func (s *State) UnloggedReverts() []checkpoint.Reverted {
 		return nil
 	}
 	keys, returned := s.chain.Latest(), s.lastReturnLanded() != 0
-	return slices.DeleteFunc(s.checkpoint.Reverted(), func(r checkpoint.Reverted) bool {
+	return slices.DeleteFunc(s.withUnlistedReverts(s.checkpoint.Reverted()), func(r checkpoint.Reverted) bool {
 		before, retained := s.Root(r.Version - 1)
 		follows := func(u versionRange) bool {
 			recovered := s.checkpoint.Recovery(trust.Epoch(u.Last + 1)).Stamp
@@ -113,6 +129,23 @@ func (s *State) UnloggedReverts() []checkpoint.Reverted {
 		}
 		return !s.Requests.Unlogged.has(r.Version) && (!retained || !slices.ContainsFunc(s.Requests.Unlogged, follows))
 	})
+}
+
+// revertMessage matches what "slipway revert" says unless it is given a message.
+var revertMessage = regexp.MustCompile(`^revert ((to )?\d+|".*")$`)
+
+// withUnlistedReverts adds the unlogged reverts from before [Version9], which no checkpoint lists. Their trees tell their paths.
+func (s *State) withUnlistedReverts(all []checkpoint.Reverted) []checkpoint.Reverted {
+	listed := map[uint64]bool{}
+	for _, r := range all {
+		listed[r.Version] = true
+	}
+	for _, root := range s.roots {
+		if s.Requests.Unlogged.has(root.Version) && !listed[root.Version] && revertMessage.MatchString(root.Message) {
+			all = append(all, checkpoint.Reverted{Version: root.Version, Path: checkpoint.AnyPath})
+		}
+	}
+	return all
 }
 
 // UnloggedUntil returns a stamp that no unlogged version's file is later than.
