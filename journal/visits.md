@@ -145,3 +145,26 @@ Any change to a hold shifts all of the model's later draws, so counts under abou
 |---|---|---|---|---|---|
 | Before | 1,336 | 1 | 0; 2 | 294 s | 96.6% |
 | After | 1,046 | 0 | 0; 0 | 280 s | 97.0% |
+
+## Copies
+
+A recursive wget or rclone reads thousands of files, which no visit can list, and its listings are what the rest must fit. So a copy counts as a read of whole folders, and ends when its first folder is listed again. [The bug](bugs/tree-copy-is-mixed-by-a-publish-at-the-redirector.md) has the rules.
+
+| Design | Result |
+|---|---|
+| A second listing ends both of wget's visits | Built first. It mended a second copy, but not a publish in mid-copy. |
+| A third visit, for copies alone | Not built. A script's listing would come from it, and not fit that script's sums. |
+| **One visit, which wget's `Referer` and rclone's listings hold (kept)** | Whole through a publish, and the next copy is fresh |
+
+Within an hour a tester had six regressions from it or its fixes, each a sequence of different commands: a subfolder and then its parent, the pool and then the rest, a download and then a sync. Each is mended, and has a page.
+The earlier comparers had passed, since they repeat one command. Nobody has tried the last of those fixes.
+
+The same day's other changes, for uv, pip and signed dnf 5, left every figure of the model as it was, which shows only that it has none of those clients.
+`slipway-lab one-url --duration 5m --two-entries --seed 901` ran once on each side, on four cores of a busy machine, before the last fixes for copies and for dnf 5.
+
+| | Installs | Failed | Mixed | Stalest | From mirrors |
+|---|---|---|---|---|---|
+| Before | 2,202 | 1 | 0 | 258 s | 99.1% |
+| After | 2,112 | 2 | 0 | 293 s | 98.4% |
+
+All three failures were pacman's timeout at a frozen redirector, which runs no rule. The two came in the same second of one freeze.

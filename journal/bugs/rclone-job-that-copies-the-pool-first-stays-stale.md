@@ -10,7 +10,7 @@ State: fixed, and in no release
 
 **Fix.** By a model. `r/pool` is only set aside until the copy of `r` has come to it. No copy lists it twice, so its next listing begins one again. `r` is noted too.
 
-**Cost.** A job whose sync leaves the pool out can be stale for a minute.
+**Cost.** It missed [a job whose sync leaves the pool out](rclone-job-that-then-leaves-the-pool-out-stays-stale.md).
 
 **What failed.** Noting `r` alone left every such job stale for that minute, since its listing follows no silence.
 

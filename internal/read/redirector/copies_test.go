@@ -278,3 +278,33 @@ func TestASyncThatFetchesAnEarlierCommandsFileKeepsItsVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestAJobWhoseSyncLeavesThePoolOutGetsTheNewestVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		for _, text := range []string{"1", "2", "3"} {
+			s.replace(text, "r/pool/a", "r/Packages")
+			time.Sleep(visit.Pause)
+			for _, step := range [][2]string{{"/r/pool", "a"}, {"/r", "Packages"}} {
+				s.rcloneSees(step[0])
+				s.wantStatus(http.StatusOK, step[0]+"/", rclone...)
+				s.wantBody(text, step[0]+"/"+step[1], rclone...)
+			}
+		}
+	})
+}
+
+func TestACopyOfTwoFoldersHasOneVersion(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		for _, text := range []string{"1", "2"} {
+			s.replace(text, "r/pool/a", "r/lists/Packages")
+			time.Sleep(visit.Pause)
+			s.wantStatus(http.StatusOK, "/r/pool/", "User-Agent", wget)
+			s.wantBody(text, "/r/pool/a", linked...)
+			s.replace("meanwhile", "r/pool/a", "r/lists/Packages")
+			s.wantStatus(http.StatusOK, "/r/lists/", "User-Agent", wget)
+			s.wantBody(text, "/r/lists/Packages", linked...)
+		}
+	})
+}

@@ -47,6 +47,14 @@ func (t *Trail) noteListing(r Request, quiet time.Duration) {
 	t.Copying = true
 }
 
+// noteProbe notes that rclone asks whether a path is a file. It asks that of a folder only as it begins to copy it.
+func (t *Trail) noteProbe(file string) {
+	if i := slices.Index(t.Folders, file); i >= 0 {
+		t.Folders = slices.Clone(t.Folders)
+		t.Folders[i] += "/"
+	}
+}
+
 // copied returns the visit after a request of a folder's copy, which keeps its version. With the role of a [File], it holds no later download back.
 func (v Visit) copied(folder string, role Role, offer Offer, now time.Time) Visit {
 	if v, _ = v.at(now); offer.Version > v.Version {

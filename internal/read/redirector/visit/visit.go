@@ -81,6 +81,9 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	if r.Follows && v.Copying && v.Stale <= MaxStale {
 		return v.copied(folderOf(r.Path), File, offer, now)
 	}
+	if r.compares {
+		v.noteProbe(r.Path)
+	}
 	r.Looks = r.Looks || r.compares && v.Copying // which must fit the listing
 	newest, within := offer.Version, v.isWithinCommand(r, offer, now.Sub(v.Last))
 	// mayRename says that the command may get the offer's version, though its earlier answers have named one.
@@ -288,9 +291,10 @@ func (v Visit) changed(r Request, offer Offer) (paths []string) {
 		return nil
 	}
 	// A file is given in its newest form, whatever other files have been. One that has no newer form needs no move.
+	// A listing must fit the folders that have been copied, since one command may name several.
 	isNewer := r.Role == File && offer.isNewer(r.Path, v.Version)
 	for _, read := range v.Reads {
-		if (read.Role != File || !isNewer) && (read.Path == anything || offer.isNewer(read.Path, v.Version)) {
+		if (read.Role != File || !isNewer || r.Copies && v.Copying && read.isFolder()) && (read.Path == anything || offer.isNewer(read.Path, v.Version)) {
 			paths = append(paths, read.Path)
 		}
 	}
