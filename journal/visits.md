@@ -156,11 +156,11 @@ A recursive wget or rclone reads thousands of files, which no visit can list, an
 | A third visit, for copies alone | Not built. A script's listing would come from it, and not fit that script's sums. |
 | **One visit, which wget's `Referer` and rclone's listings hold (kept)** | Whole through a publish, and the next copy is fresh |
 
-Within an hour a tester had six regressions from it or its fixes, each a sequence of different commands: a subfolder and then its parent, the pool and then the rest, a download and then a sync. Each is mended, and has a page.
+Within an hour a tester had seven regressions from it or its fixes, each a sequence of different commands: a subfolder and then its parent, the pool and then the rest, a download and then a sync. Each has a page, and all but [one](bugs/rclone-job-that-fetches-a-file-and-then-syncs-stays-stale.md) are mended.
 The earlier comparers had passed, since they repeat one command. Nobody has tried the last of those fixes.
 
-The same day's other changes, for uv, pip and signed dnf 5, left every figure of the model as it was, which shows only that it has none of those clients.
-`slipway-lab one-url --duration 5m --two-entries --seed 901` ran once on each side, on four cores of a busy machine, before the last fixes for copies and for dnf 5.
+The same day's other changes, for uv and pip, left every figure of the model as it was. It has neither those nor a copying tool, so that shows only that the others are unharmed.
+`slipway-lab one-url --duration 5m --two-entries --seed 901` ran once on each side, on four cores of a busy machine, before the last fixes for copies.
 
 | | Installs | Failed | Mixed | Stalest | From mirrors |
 |---|---|---|---|---|---|

@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** Each signature had been read twice, so the fetch after the prompt passed for a poll.
 
-**Fix.** By a model. It takes three readings, and two rounds that leave no changed repository out. A dnf that is refused the key fetches only those repositories again, which spoils its round.
+**Fix.** A model first asked for more rounds, and then undid the rule.
 
-**Test.** `TestDnf5ThatGetsItsKeyAtTheSecondTryKeepsItsVersion`, seen to fail without the fix, and the case.
+**Test.** `TestDnf5ThatGetsItsKeyAtALaterTryKeepsItsVersion`, and the case.
 
-**Cost.** A signed dnf 5 can be two commands behind, where it was one.
+**Cost.** A signed dnf 5 stays stale again.
 
 **A wrong guess.** I had seen this shape, and wrote it down as a cost, since the rule for ordered rounds has it too. But dnf's order varies, so that rule seldom met it.

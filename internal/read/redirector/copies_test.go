@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testrepo"
 )
 
@@ -307,4 +308,21 @@ func TestACopyOfTwoFoldersHasOneVersion(t *testing.T) {
 			s.wantBody(text, "/r/lists/Packages", linked...)
 		}
 	})
+}
+
+func TestKnownAJobThatFetchesAFileAndThenSyncsGetsTheNewestVersion(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.start()
+		for _, text := range []string{"1", "2"} {
+			s.replace(text, "NEWS", "r/a")
+			time.Sleep(visit.Pause)
+			s.get("/NEWS", rclone...)
+			s.get("/r/", rclone...)
+			if got := s.get("/r/a", rclone...).body; got != text {
+				fault = fmt.Errorf("it gets version %s", got)
+			}
+		}
+	})
+	testbug.Known(t, "rclone-job-that-fetches-a-file-and-then-syncs-stays-stale", fault)
 }

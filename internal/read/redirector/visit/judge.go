@@ -38,7 +38,7 @@ func (t Trail) judge(r Request, changed []string, quiet time.Duration, asks int,
 		return move
 	case polls && inTurn,
 		t.Rounds.Due && t.holdsAnother(r),
-		rested && t.holdsAnother(r) && t.Rounds.comeInAnyOrder(r, quiet, again, others),
+		rested && t.holdsAnother(r) && !slices.ContainsFunc(again, func(read Read) bool { return read.Checking }) && t.Rounds.comeInAnyOrder(r, quiet, others),
 		rested && !r.Refetches && len(again) >= wideRound && leastQuiet(others) >= max(Pause, leastQuiet(again)-Pause):
 		return guess
 	case polls: // unless it is dnf 5, which has asked about a key

@@ -10,9 +10,7 @@ const (
 	// A command begins again at the visit's first entry point after sameRounds of the same, and at another after otherRounds.
 	// One entry point alone takes loneRounds, since dnf and apt try it four times.
 	sameRounds, otherRounds, loneRounds = 2, 3, 4
-	// signedRounds is more than a dnf makes that is stopped at its prompt, and run again.
-	signedRounds = 3
-	maxTurns     = sameRounds * maxReads
+	maxTurns                            = sameRounds * maxReads
 )
 
 // Rounds are the entry points that a visit has lately asked for. They are for the one guess, without which a client that polls
@@ -133,16 +131,13 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 // comeInAnyOrder reports whether a request makes so many of the last round's entry points, asked for again since a [Pause], that they begin a command.
 // A client that asks for several at once keeps to no order, so it is enough that the round stood apart, and had none twice.
 // None of the changed files that have been given may be among them.
-func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, held, given []Read) bool {
+func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, given []Read) bool {
 	turns := append(slices.Clone(o.Turns), Turn{Name: nameOf(r.Path), Gap: quiet})
 	pause := lastIndexFunc(turns, func(t Turn) bool { return t.Gap >= Pause })
 	if r.Role != Entry || pause <= 0 {
 		return false
 	}
 	round, again := lastRound(turns[:pause]), 0
-	if mayFollowPrompt(turns[:pause], held, given) {
-		return false
-	}
 	for _, turn := range turns[pause:] {
 		if slices.ContainsFunc(given, func(read Read) bool { return nameOf(read.Path) == turn.Name }) {
 			return false
@@ -152,20 +147,6 @@ func (o Rounds) comeInAnyOrder(r Request, quiet time.Duration, held, given []Rea
 		}
 	}
 	return again >= r.wide()
-}
-
-// mayFollowPrompt reports whether dnf may be fetching entry points again that it has imported a key for. It has then read their signatures and
-// not their lists, as it also does when nothing is new. But a poll does that round after round, and leaves none of the changed ones out.
-func mayFollowPrompt(turns []Turn, held, given []Read) bool {
-	last := lastRound(turns)
-	before := lastRound(turns[:len(turns)-len(last)])
-	isLeftOut := func(read Read) bool {
-		turn := Turn{Name: nameOf(read.Path)}
-		return read.Quiet <= Linger && (!slices.ContainsFunc(last, turn.isSameAs) || !slices.ContainsFunc(before, turn.isSameAs))
-	}
-	return slices.ContainsFunc(held, func(read Read) bool {
-		return read.Checking && (read.Checks < signedRounds || slices.ContainsFunc(given, isLeftOut))
-	})
 }
 
 // lastRound returns the turns since the last [Pause], or none if they may be of two commands, or of one that has retries to make.

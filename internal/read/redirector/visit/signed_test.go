@@ -36,34 +36,13 @@ func (c *client) check(repositories ...int) (first uint64) {
 	return first
 }
 
-func TestDnf5ThatPollsSignedRepositoriesGetsTheNewestVersion(t *testing.T) {
-	c := newClient(t, true)
-	c.check(0, 1, 2, 3, 4, 5)
-	c.check(3, 5, 1, 0, 4, 2)
-	c.check(2, 0, 5, 4, 1, 3)
-	c.newest++
-	c.want(2, c.check(1, 4, 0, 5, 2, 3))
-}
-
-// With lists from an earlier command, it checks all, fetches the changed ones, asks about their key, and fetches those again.
-func TestDnf5ThatMeetsANewKeyKeepsItsVersion(t *testing.T) {
-	c := newClient(t, true)
-	c.check(0, 1, 2, 3, 4, 5)
-	c.check(3, 5, 1, 0, 4, 2)
-	c.check(2, 0, 5, 4, 1, 3)
-	c.newest++
-	c.want(2, c.check(1, 4, 0, 5, 2, 3))
-	c.newest++
-	c.want(2, c.check(5, 3, 4))
-	c.want(2, c.check(4, 5, 3))
-}
-
 // A dnf that is refused the key fetches those repositories again all the same. One that is interrupted doesn't.
-func TestDnf5ThatGetsItsKeyAtTheSecondTryKeepsItsVersion(t *testing.T) {
-	for _, refused := range []bool{true, false} {
+func TestDnf5ThatGetsItsKeyAtALaterTryKeepsItsVersion(t *testing.T) {
+	all := [][]int{{0, 1, 2, 3, 4, 5}, {5, 3, 1, 0, 4, 2}}
+	for _, earlier := range [][][]int{{all[0], {4, 3, 5}}, all[:1], all} {
 		c := newClient(t, true)
-		if c.check(0, 1, 2, 3, 4, 5); refused {
-			c.check(4, 3, 5)
+		for _, round := range earlier {
+			c.check(round...)
 		}
 		c.newest++
 		c.want(1, c.check(2, 0, 5, 4, 1, 3))
@@ -71,16 +50,14 @@ func TestDnf5ThatGetsItsKeyAtTheSecondTryKeepsItsVersion(t *testing.T) {
 	}
 }
 
-// The second command begins as the first would go on, after a prompt for three repositories' key.
-func TestKnownDnf5WithSignedRepositoriesGetsTheNewestVersionAtOnce(t *testing.T) {
+func TestKnownDnf5WithSignedRepositoriesGetsTheNewestVersion(t *testing.T) {
 	c := newClient(t, true)
 	c.check(0, 1, 2, 3, 4, 5)
 	c.newest++
+	c.check(3, 5, 1, 0, 4, 2)
 	var fault error
-	if got := c.check(3, 5, 1, 0, 4, 2); got != 2 {
+	if got := c.check(1, 4, 0, 5, 2, 3); got != 2 {
 		fault = fmt.Errorf("it stays at version %d", got)
 	}
-	c.check(2, 0, 5, 4, 1, 3)
-	c.want(2, c.check(1, 4, 0, 5, 2, 3))
 	testbug.Known(t, "dnf5-with-signed-repositories-stays-stale", fault)
 }

@@ -43,8 +43,6 @@ type Read struct {
 	Awaited bool `json:"awaited,omitempty"`
 	// Checking says that an entry point's signature has been read, but not yet its list. dnf may be asking about the key, and then fetches it again.
 	Checking bool `json:"checking,omitempty"`
-	// Checks counts such readings of the signature, since the list was read or the visit moved.
-	Checks int `json:"checks,omitempty"`
 }
 
 // Unknown is the trail of a visit of which only the version is known.
@@ -79,11 +77,7 @@ func (t *Trail) touch(file string) {
 	for i, read := range t.Reads {
 		if read.covers(file) {
 			t.Reads[i].Quiet = 0
-			if file == read.Path+".asc" {
-				t.Reads[i].Checking, t.Reads[i].Checks = true, read.Checks+1
-			} else if strings.Contains(path.Base(file), "primary") {
-				t.Reads[i].Checking, t.Reads[i].Checks = false, 0
-			}
+			t.Reads[i].Checking = file == read.Path+".asc" || read.Checking && !strings.Contains(path.Base(file), "primary")
 			t.Rounds.Listed = t.Rounds.Listed || read.Path != file
 		}
 	}

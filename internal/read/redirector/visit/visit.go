@@ -223,7 +223,7 @@ func (v Visit) MovedTo(version uint64) Visit {
 	if version > v.Version {
 		v.Version, v.Stale, v.Reads, v.Rounds.Due, v.Refused = version, 0, slices.Clone(v.Reads), false, false
 		for i := range v.Reads {
-			v.Reads[i].Asks, v.Reads[i].Checks = 0, 0
+			v.Reads[i].Asks = 0
 		}
 	}
 	return v
