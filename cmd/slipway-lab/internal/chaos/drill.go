@@ -251,7 +251,10 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 		}
 		output, err = command.Output(d.ctx)
 	}
-	var result struct{ Version uint64 }
+	var result struct {
+		Version  uint64
+		LostTags []string `json:"lost_tags"`
+	}
 	if err == nil {
 		err = json.Unmarshal([]byte(output), &result)
 	}
@@ -259,7 +262,7 @@ func (d *drill) recoverOn(n *node, kept uint64, flags ...string) (history.Fault,
 		d.recorder.Incident("%v", err)
 		return f, errAbandoned
 	}
-	f.Fresh = result.Version
+	f.Fresh, f.LostTags = result.Version, result.LostTags
 	f.Detail += output
 	d.members = []*node{n}
 	d.recovered = true

@@ -240,6 +240,8 @@ type Fault struct {
 	Fresh uint64 `json:"fresh,omitempty"`
 	// Logged is a version that an origin's disk or a backup in its reach had. Only those have stages.
 	Logged uint64 `json:"logged,omitempty"`
+	// LostTags are those that it deleted, since it found no copy of their versions.
+	LostTags []string `json:"lost_tags,omitempty"`
 }
 
 // Everything is what a recovery must keep that may lose nothing.

@@ -211,7 +211,7 @@ func (t *trial) disclosure(a history.StageAct) time.Duration {
 	at := history.Never
 	for _, act := range t.StageActs {
 		ended := func(f history.Fault) bool {
-			return f.Kind == history.Recover && act.End < f.Start && a.Revision > f.Fresh
+			return f.Kind == history.Recover && act.End < f.Start && a.Revision > f.Fresh && t.originLostBy(a.Start) // or its first run may have spread
 		}
 		if act.Stage == a.Stage && act.Verb == history.Spread && !slices.ContainsFunc(t.Faults, ended) {
 			at = min(at, act.Start)

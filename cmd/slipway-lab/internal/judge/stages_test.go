@@ -254,6 +254,39 @@ func TestTags(t *testing.T) {
 	})
 }
 
+func TestARecoveryMayLoseATagWhoseVersionNoSurvivorHas(t *testing.T) {
+	lost := func() *story {
+		s := sound()
+		s.Drill, s.FaultsKnown, s.Reads = "backup", false, nil
+		s.tag(0.5, 2)
+		s.Faults = []history.Fault{{Span: at(5, 6), Kind: history.Recover, Kept: 3, Logged: 1, Fresh: 1000, LostTags: []string{"t"}}}
+		s.read(9, "o1", history.Named, 0, history.Expired, nil).Tag = "t"
+		return s
+	}
+	judgeEach(t, lost, []forgery{
+		{"every mirror skipped it", "", func(*story) {}},
+		{"one offered it", judge.Tags, func(s *story) { s.read(2, "m", history.Newest, 2, history.OK, nil) }},
+		{"one gave it by the tag", judge.Tags, func(s *story) { s.read(2, "m", history.Named, 2, history.OK, nil).Tag = "t" }},
+		{"the backup has it", judge.Tags, func(s *story) { s.Faults[0].Logged = 2 }},
+		{"it was lost in silence", judge.Tags, func(s *story) { s.Faults[0].LostTags = nil }},
+	})
+}
+
+func TestARecoveryEndsTheSpreadingOfLaterAdditions(t *testing.T) {
+	spread := func() *story {
+		s := sound()
+		s.Drill, s.FaultsKnown, s.Reads = "backup", false, nil
+		s.stage(3, history.Spread, 0, nil)
+		s.Faults = []history.Fault{{Span: at(5, 6), Kind: history.Recover, Kept: 3, Logged: 1, Fresh: 1000}}
+		s.stage(7, history.Add, 1001, files{"x": "x1"})
+		return s
+	}
+	judgeEach(t, spread, []forgery{
+		{"one that began afterwards", judge.Embargo, func(s *story) { s.giveByHash(8, "x1") }},
+		{"one whose first run the lost origin took", "", func(s *story) { s.StageActs[1].Start = at(4, 4).Start; s.giveByHash(4.5, "x1") }},
+	})
+}
+
 func TestWhatARecoveryMayForget(t *testing.T) {
 	lost := func() *story {
 		s := sound()

@@ -30,7 +30,7 @@ func (t *trial) checkTags() {
 		}
 	}
 	for _, act := range t.Taggings {
-		if act.Delete || act.Outcome != history.OK || t.mayForget(act.Span, kept) {
+		if act.Delete || act.Outcome != history.OK || t.mayForget(act.Span, kept) || t.lostWithVersion(act) {
 			continue
 		}
 		checkMeaning(act.End, "the origin", act.Name, act.Version)
@@ -69,6 +69,17 @@ func (t *trial) checkTags() {
 	for name, tag := range made {
 		t.checkTagHeld(tag, deletion(name).Start)
 	}
+}
+
+// lostWithVersion reports whether a recovery said that it gave a tag up, and no survivor is known to have had
+// its version. Mirrors skip versions, and those that keep tags take a moment to fetch one afterwards.
+func (t *trial) lostWithVersion(tag history.Tagging) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
+		return slices.Contains(f.LostTags, tag.Name) && tag.Version > f.Logged && !slices.ContainsFunc(t.Reads, func(r history.Read) bool {
+			held := r.Outcome == history.OK && r.Version == tag.Version && (r.Ask == history.Newest || r.Tag != "")
+			return held && t.isMirror(r.Server) && r.End < f.Start
+		})
+	})
 }
 
 // originLostBy reports whether the disaster that a recovery follows had begun by a time.
