@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -27,7 +28,9 @@ func onSoleVoter(t *testing.T, test func(*testing.T, *cluster, *machine)) {
 // copyFiles copies a node's folder as cp does.
 func (c *cluster) copyFiles(m *machine) string {
 	// File systems date files by a coarse clock, which is not the simulated one.
-	_, _ = unix.Poll(nil, 20)
+	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll(nil, 20)
+	}
 	dir := c.TempDir()
 	c.must(os.CopyFS(dir, os.DirFS(m.dir)))
 	return dir

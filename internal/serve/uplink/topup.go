@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"errors"
 	"net"
 
 	"golang.org/x/sys/unix"
@@ -130,6 +131,10 @@ func (f *Flow) awaitTopUp() {
 
 // isWritable also has the kernel give notice when a socket that isn't becomes so.
 func isWritable(fd uintptr) bool {
-	ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
-	return ready > 0 || err != nil
+	for {
+		// The runtime's own signals interrupt even a poll that doesn't wait.
+		if ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0); !errors.Is(err, unix.EINTR) {
+			return ready > 0 || err != nil
+		}
+	}
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -62,4 +64,32 @@ func TestKnownACrowdsSocketsFitTheirMemoryWhenAllAreFull(t *testing.T) {
 		fault = fmt.Errorf("they may hold %d MiB, and are allowed %d", held>>20, fullCrowdsUnsent>>20)
 	}
 	testbug.Known(t, "sockets-pass-a-small-mirrors-memory", fault)
+}
+
+func TestASignalMakesNoFullSocketWritable(t *testing.T) {
+	full := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
+	defer unix.Close(full[0])
+	defer unix.Close(full[1])
+	for err := error(nil); err == nil; {
+		_, err = unix.Write(full[0], make([]byte, 64<<10))
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread := unix.Gettid()
+	var done atomic.Bool
+	go func() {
+		defer done.Store(true)
+		for range 100_000 {
+			_ = unix.Tgkill(unix.Getpid(), thread, unix.SIGURG) // as the runtime does to preempt it
+		}
+	}()
+	wrong := 0
+	for !done.Load() {
+		if isWritable(uintptr(full[0])) {
+			wrong++
+		}
+	}
+	if wrong > 0 {
+		t.Errorf("it passed for writable %d times", wrong)
+	}
 }
