@@ -168,3 +168,5 @@ The same day's other changes, for uv and pip, left every figure of the model as 
 | After | 2,112 | 2 | 0 | 293 s | 98.4% |
 
 All three failures were pacman's timeout at a frozen redirector, which runs no rule. The two came in the same second of one freeze.
+
+That tester's comparer runs 361 pairs of wget's commands, six commands each. Of the 2,166, 0.8.0 mixed 227 and left 43 stale, the build before these changes 201 and 368, and the last one 9 and 308. Those nine are [one bug](bugs/script-gets-an-old-listing-and-new-sums.md). Its 121 pairs of rclone's had none mixed.

@@ -13,5 +13,5 @@ The copy ends when its first folder is listed again. That needs 3 s of silence o
 
 **Test.** `TestACopyThatAPublishOvertakesKeepsItsVersion` and `TestACopyHoldsNoLaterDownloadBack`, both seen to fail without the fix, and the case with each tool. `TestSyncsThatNeverRestMoveAfterAMinute` guards the way out.
 
-**Cost.** A recursive wget's write-once files each wait for the peers, and get 503 from a redirector that is cut off. A copy of another folder within two minutes is stale if the first has changed, since `wget -r A B` looks the same.
+**Cost.** A recursive wget's write-once files each wait for the peers, and get 503 from a redirector that is cut off. A copy that follows another command within two minutes can be stale. `wget -r A B` [can still be mixed](wget-copy-of-two-folders-is-mixed.md).
 A copy can still be mixed if it is silent for two minutes, as over one large file at a mirror, or stale for 30. lftp sends no `Referer`, and is as before.

@@ -295,19 +295,50 @@ func TestAJobWhoseSyncLeavesThePoolOutGetsTheNewestVersion(t *testing.T) {
 	})
 }
 
-func TestACopyOfTwoFoldersHasOneVersion(t *testing.T) {
+func TestACopyOfTwoFoldersThatFollowsOneOfItsSecondHasOneVersion(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()
-		for _, text := range []string{"1", "2"} {
-			s.replace(text, "r/pool/a", "r/lists/Packages")
+		for i, folders := range [][]string{{"/r/pool/"}, {"/r/lists/", "/r/pool/"}} {
+			s.replace(fmt.Sprint(i), "r/pool/a", "r/lists/a")
 			time.Sleep(visit.Pause)
-			s.wantStatus(http.StatusOK, "/r/pool/", "User-Agent", wget)
-			s.wantBody(text, "/r/pool/a", linked...)
-			s.replace("meanwhile", "r/pool/a", "r/lists/Packages")
-			s.wantStatus(http.StatusOK, "/r/lists/", "User-Agent", wget)
-			s.wantBody(text, "/r/lists/Packages", linked...)
+			for _, folder := range folders {
+				s.wantStatus(http.StatusOK, folder, "User-Agent", wget)
+				s.wantBody(fmt.Sprint(i), folder+"a", linked...)
+			}
 		}
 	})
+}
+
+func TestKnownACopyOfTwoFoldersThatAPublishOvertakesHasOneVersion(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/pool/a", "r/lists/a")
+		s.wantStatus(http.StatusOK, "/r/pool/", "User-Agent", wget)
+		s.wantBody("1", "/r/pool/a", linked...)
+		s.replace("2", "r/pool/a", "r/lists/a")
+		s.wantStatus(http.StatusOK, "/r/lists/", "User-Agent", wget)
+		if got := s.get("/r/lists/a", linked...).body; got != "1" {
+			fault = fmt.Errorf("its second folder is of version %s", got)
+		}
+	})
+	testbug.Known(t, "wget-copy-of-two-folders-is-mixed", fault)
+}
+
+func TestKnownAListingFitsTheSumsThatFollowIt(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/SHA256SUMS")
+		s.wantBody("1", "/r/SHA256SUMS", "User-Agent", wget)
+		s.replace("2", "r/SHA256SUMS")
+		time.Sleep(visit.Pause)
+		listed := s.get("/r/", "User-Agent", wget).Get("Slipway-Version")
+		if got := s.get("/r/SHA256SUMS", "User-Agent", wget).Get("Slipway-Version"); got != listed {
+			fault = fmt.Errorf("it lists version %s, and gets the sums of %s", listed, got)
+		}
+	})
+	testbug.Known(t, "script-gets-an-old-listing-and-new-sums", fault)
 }
 
 func TestKnownAJobThatFetchesAFileAndThenSyncsGetsTheNewestVersion(t *testing.T) {

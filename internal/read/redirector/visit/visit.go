@@ -291,10 +291,9 @@ func (v Visit) changed(r Request, offer Offer) (paths []string) {
 		return nil
 	}
 	// A file is given in its newest form, whatever other files have been. One that has no newer form needs no move.
-	// A listing must fit the folders that have been copied, since one command may name several.
 	isNewer := r.Role == File && offer.isNewer(r.Path, v.Version)
 	for _, read := range v.Reads {
-		if (read.Role != File || !isNewer || r.Copies && v.Copying && read.isFolder()) && (read.Path == anything || offer.isNewer(read.Path, v.Version)) {
+		if (read.Role != File || !isNewer) && (read.Path == anything || offer.isNewer(read.Path, v.Version)) {
 			paths = append(paths, read.Path)
 		}
 	}
