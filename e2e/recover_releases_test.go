@@ -9,7 +9,7 @@ import (
 // Before 0.6.0, these folders have roots and no checkpoint.
 func TestRecoverWhatEarlierReleasesStored(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"} {
+	for _, release := range []string{"0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"} {
 		for _, from := range []string{"origin", "mirror"} {
 			t.Run(release+" "+from, func(t *testing.T) {
 				need(t, "tar", "curl")

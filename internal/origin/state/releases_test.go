@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ import (
 // Nodes sign their checkpoints again at each replay, so a later release that made anything else of
 // them would look forked to its own mirrors. Add one for each cluster version, and never rewrite one:
 //
-//	go test ./internal/origin/state -run TestRecordThisRelease -release 0.8.0
+//	go test ./internal/origin/state -run TestRecordThisRelease -release 0.9.0
 var release = flag.String("release", "", "record what this code makes of a log, as testdata/`NAME`.json")
 
 type recordedLog struct {
@@ -136,6 +137,28 @@ func (r *recorder) addJob(day string) {
 	r.addRevision(day+"-farm", credential.Identity{Role: job.Role, Name: job.Name, Key: job.Key, Maker: maker.Key}, day+"-built")
 }
 
+// addRerun has a job publish, run again under another key, and be reverted.
+func (r *recorder) addRerun(day string) {
+	maker := r.addGrant(control.Grant{Name: day + "-runner", Role: credential.Publisher})
+	var jobs []credential.Identity
+	for _, name := range []string{"/first", "/second"} {
+		job := control.Grant{Name: maker.Name + name, Role: credential.Publisher, Key: object.Sum([]byte(day + name)).String(), TTL: 60}
+		r.add(Command{By: maker, Grant: &job, GrantSeen: new(r.Lapses)})
+		jobs = append(jobs, credential.Identity{Role: job.Role, Name: job.Name, Key: job.Key, Maker: maker.Key})
+	}
+	name := day + "-nightly"
+	shared := r.SharedName(jobs[0], name, []byte("paths"))
+	first := r.change(jobs[0], name)
+	first.Publish.Digest, _ = r.RequestDigests(jobs[0], []byte(day))
+	first.Publish.Shared, first.MidStep = shared, true
+	r.add(first)
+	r.add(Command{EndStep: true})
+	r.add(Command{By: jobs[1], Second: &Second{ID: r.NewRequestID(), Name: name, Shared: shared}})
+	revert := r.change(admin, "")
+	revert.Publish.Undoes = fmt.Sprint("of ", r.Head().Version)
+	r.add(revert)
+}
+
 func (r *recorder) addCache(day string) {
 	cache := r.addGrant(control.Grant{Name: day + "-cache", Role: credential.Mirror})
 	r.add(Command{By: cache, MarkCache: new(true)})
@@ -177,11 +200,12 @@ func (r *recorder) addDay(day string) {
 	r.add(Command{By: admin, Drop: &control.StageDrop{Name: dropped.Name, Through: dropped.Revision}})
 	r.add(Command{By: admin, Revoke: limited.Name})
 	r.try(r.change(limited, ""))
-	r.add(Command{By: admin, Drop: &control.StageDrop{Name: last.Name, Through: last.Revision, OnlyRevoked: true}})
+	r.add(Command{By: admin, Drop: &control.StageDrop{Name: last.Name, Through: last.Revision, OnlyRevoked: true}, DropCheck: &DropCheck{Left: 1, EndsSpreading: true}})
 	r.try(Command{By: admin, Drop: &control.StageDrop{Name: first.Name, Through: first.Revision}}) // which has landed
 
 	r.add(Command{By: admin, OpenStage: &OpenName{Name: day + "-farm"}})
 	r.addJob(day)
+	r.addRerun(day)
 	r.addCache(day)
 	r.add(Command{By: admin, Immutable: &AddImmutable{Patterns: []string{"*." + day}, Head: r.Head().Version}})
 	deletion := r.change(admin, "")
@@ -197,6 +221,7 @@ func (r *recorder) addDay(day string) {
 	owner := newWarrantor(credential.Admin, admin.Name)
 	r.add(owner.countersign(checkpoint.OrderSubject(r.takedowns.Orders[len(r.takedowns.Orders)-1])))
 	r.add(Command{Settled: new(owner.sign(object.Sum([]byte(day))))})
+	r.add(Command{OrderedPaths: []OrderedPath{{control.Path(day), object.Sum([]byte(day + " malware"))}}})
 	r.addTakedown(day + " mistake")
 	r.add(Command{By: admin, Lift: uint64(len(r.takedowns.Orders))})
 	r.add(Command{Restore: &Restoration{Order: uint64(len(r.takedowns.Orders)), Version: r.Head().Version}})
@@ -236,7 +261,8 @@ func (r *recorder) addRecovery() {
 		}
 		r.add(c)
 	}
-	for _, c := range r.LatePaths(lost.contents().Paths) {
+	missed := lost.contents()
+	for _, c := range slices.Concat(r.LatePaths(missed.Paths), r.MissedIDs(missed.IDs), r.LateEnds(LateEnds{missed.Endings, missed.Reverted})) {
 		r.add(c)
 	}
 	stage := r.Staged.Open[0]
