@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/format/trust"
+	"github.com/harborline/slipway/internal/operate/recovery"
 	"github.com/harborline/slipway/internal/protocol/wire"
 	"github.com/harborline/slipway/internal/testutil/testbug"
 	"github.com/harborline/slipway/internal/testutil/testcluster"
@@ -190,6 +192,10 @@ func TestTheOriginObjectsThoughTheNodeThatWasToldHasRestarted(t *testing.T) {
 
 // restoreAfter backs up a site of a one-node origin, has it offer version 2 after a turn, and restores it once the origin has been through something.
 func restoreAfter(t *testing.T, away turn, upset func(*testing.T, *testcluster.Cluster)) {
+	judgeRestoreAfter(t, away, upset, func(t *testing.T, fault error) { check(t, fault) })
+}
+
+func judgeRestoreAfter(t *testing.T, away turn, upset func(*testing.T, *testcluster.Cluster), judge func(_ *testing.T, fault error)) {
 	t.Parallel()
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
 		config := func() Config { return Config{Repo: origin.RepoFile, Data: t.TempDir()} }
@@ -210,7 +216,27 @@ func restoreAfter(t *testing.T, away turn, upset func(*testing.T, *testcluster.C
 
 		front.Store(first.url)
 		backup.DownloadLimit = 1000
-		startSite(t, backup).expect("/latest", http.StatusServiceUnavailable, nil)
+		var fault error
+		if status, body := startSite(t, backup).get("/latest"); status != http.StatusServiceUnavailable {
+			fault = fmt.Errorf("/latest gave %d %s", status, body)
+		}
+		judge(t, fault)
+	})
+}
+
+func TestKnownTheOriginObjectsThoughItHasBeenRecoveredFromAMirror(t *testing.T) {
+	judgeRestoreAfter(t, moveAway, func(t *testing.T, origin *testcluster.Cluster) {
+		node := origin.Nodes[0]
+		source := start(t, Config{Repo: origin.RepoFile, Data: t.TempDir()})
+		source.await(2)
+		node.Stop()
+		node.Wipe()
+		o := recovery.Options{ConfigFile: node.ConfigFile, DataDir: node.Dir, RootKeyFile: origin.RootKey, Mirrors: []string{source.url}, Logger: slog.New(slog.DiscardHandler)}
+		must(o.Run(t.Context()))
+		node.Start()
+		node.AwaitVersion(1000000001)
+	}, func(t *testing.T, fault error) {
+		testbug.Known(t, "moved-or-recovered-origin-lets-a-restored-site-go-back", fault)
 	})
 }
 

@@ -16,3 +16,5 @@ State: partly fixed (a recovery still forgets)
 
 **What remains.** A recovery from mirrors or a backup has none of the table. If the nodes' disks are gone and the site moved after the last backup, nothing that survives tells this from a power cut, as in that page's argument.
 A later backup could hold the table. That would change the backup's format for a fault that takes a recovery, a restored site and a source that never heard, and was not built.
+
+`TestKnownTheOriginObjectsThoughItHasBeenRecoveredFromAMirror` shows that.

@@ -47,3 +47,5 @@ To refuse every change of those paths had been rejected, since one reverted inde
 
 With no log, no backup and no version from before it, a revert of over 100 paths has left one value in the checkpoint, with no path. The rerun is then the same request to the same state as a new publish, so a guard would have to refuse every publish.
 The same holds for a job that changes only an index. The week is a choice: with no end, any path that was ever reverted would refuse its next change, years later. A backup avoids all three.
+
+`TestKnownALargeRevertThatNoServerKeptIsNotUndone` shows the first.

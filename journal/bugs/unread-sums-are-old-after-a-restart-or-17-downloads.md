@@ -18,3 +18,5 @@ State: fixed, but for a crash or downloads from over 16 folders, where stale is 
 **Cost.** A stop and a start each wait for a sync.
 
 **What was weighed.** Leaving write-once files out of the count would give sums that lack a package which has since been deleted. The kernel's boot id would also cover SIGKILL, but not a disk that loses writes under a running machine, nor a reboot.
+
+`TestKnownACrashHoldsNoUnreadSumsBack` shows what remains after a crash.
