@@ -45,6 +45,7 @@ type leaderState struct {
 	asked        sync.Map      // by an old node's address, whether landings need wait for it no longer
 
 	unloggedReverts atomic.Pointer[unloggedReverts]
+	recordedReverts recordedReverts
 	senders         sync.Map // the publishers' names, by [state.ActName]
 }
 

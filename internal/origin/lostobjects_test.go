@@ -272,30 +272,52 @@ func TestADamagedStageTakesAdditionsOnceNodesHaveJoined(t *testing.T) {
 	})
 }
 
+// startOnAnEmptyStore starts all the nodes again, and the last without its store. It reports whether that one has some content after await.
+func startOnAnEmptyStore(t *testing.T, c *cluster, content string, await func(emptied *testcluster.Node)) (held bool) {
+	time.Sleep(2 * time.Second)
+	for _, n := range c.Nodes {
+		n.Stop()
+	}
+	emptied := c.Nodes[2]
+	check(t, os.RemoveAll(filepath.Join(emptied.Dir, store.DirName)))
+	emptied.Start()
+	for _, n := range c.Nodes[:2] {
+		n.Distance(300 * time.Millisecond) // so that it asks before they have a leader
+		n.Start()
+	}
+	await(emptied)
+	emptied.Stop()
+	objects := testrepo.Must(store.Open(filepath.Join(emptied.Dir, store.DirName), store.Options{}))
+	defer objects.Close()
+	held, _ = objects.Has(object.Sum([]byte(content)))
+	return held
+}
+
 func TestANodeThatStartsOnAnEmptyStoreWithNoLeaderGetsItsStages(t *testing.T) {
 	simulate(t, 3, func(t *testing.T, c *cluster) {
 		want := files{"a": noise(1, 1000)}
 		c.Publish(files{"f": "one"})
 		at := stageFiles(t, c.Client(c.AdminKey), "s", want)
-		time.Sleep(2 * time.Second)
-		for _, n := range c.Nodes {
-			n.Stop()
-		}
-		emptied := c.Nodes[2]
-		check(t, os.RemoveAll(filepath.Join(emptied.Dir, store.DirName)))
-		emptied.Start()
-		for _, n := range c.Nodes[:2] {
-			n.Distance(300 * time.Millisecond) // so that it asks before they have a leader
-			n.Start()
-		}
-		time.Sleep(time.Minute)
-		emptied.Stop()
-		objects := testrepo.Must(store.Open(filepath.Join(emptied.Dir, store.DirName), store.Options{}))
-		defer objects.Close()
-		if held, _ := objects.Has(object.Sum([]byte(want["a"]))); !held {
+		if !startOnAnEmptyStore(t, c, want["a"], func(*testcluster.Node) { time.Sleep(time.Minute) }) {
 			t.Errorf("it lacks the file of %v", at)
 		}
 	})
+}
+
+func TestKnownANodeThatStartsOnAnEmptyStoreHasItsStagesOnceItIsHealthy(t *testing.T) {
+	t.Parallel()
+	var fault error
+	for try := 0; try < 20 && fault == nil; try++ { // an election's timing is random, and may hide it
+		testcluster.Simulate(t, testcluster.Options{Nodes: 3}, func(t *testing.T, c *cluster) {
+			want := files{"a": noise(1, 1000)}
+			version := c.Publish(files{"f": "one"})
+			at := stageFiles(t, c.Client(c.AdminKey), "s", want)
+			if !startOnAnEmptyStore(t, c, want["a"], func(emptied *testcluster.Node) { emptied.AwaitVersion(version) }) {
+				fault = fmt.Errorf("it was healthy without the file of %v", at)
+			}
+		})
+	}
+	testbug.Known(t, "empty-store-starts-without-its-stages", fault)
 }
 
 func TestADamagedStageWaitsForNoSilentNode(t *testing.T) {

@@ -35,13 +35,14 @@ type unloggedReverts struct {
 }
 
 func (p *publication) unloggedReverts() *unloggedReverts {
+	recorded := p.recordedReverts()
 	return view(p.replica, func(s *state.State) *unloggedReverts {
 		reverts, count := p.leader.unloggedReverts.Load(), s.Checkpoint().RevertedCount()
 		if reverts != nil && reverts.count == count {
 			return reverts
 		}
 		reverts = &unloggedReverts{count: count, versions: map[uint64][]uint64{}}
-		for _, r := range s.UnloggedReverts() {
+		for _, r := range s.UnloggedReverts(recorded) {
 			reverts.versions[r.Path], reverts.last = append(reverts.versions[r.Path], r.Version), max(reverts.last, r.Version)
 			reverts.keptAt = max(reverts.keptAt, s.KeptAt(r.Version))
 		}

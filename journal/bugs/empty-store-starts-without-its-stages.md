@@ -1,6 +1,6 @@
 # A node that started on an empty store never got its stages
 
-State: fixed, though such a node counts for some seconds before it has them
+State: partly fixed (such a node counts for some seconds before it has them)
 
 **Found by** `slipway-lab faults --stages`, seed 7201, which a model ran to check another fix. It suspected that fix, but a simulation fails on the build before it too.
 
@@ -15,3 +15,11 @@ State: fixed, though such a node counts for some seconds before it has them
 **Test.** `TestANodeThatStartsOnAnEmptyStoreWithNoLeaderGetsItsStages`, which failed six times of six before. The seed depends on timing, and passed when it was run again.
 
 **Cost.** One look at each open stage's ref in that interval.
+
+## What remains
+
+Such a node is healthy in `status`, and votes, for up to 5 s and the time of the fetch before it has the stages.
+`TestKnownANodeThatStartsOnAnEmptyStoreHasItsStagesOnceItIsHealthy` stops it as soon as it is healthy, and finds a staged file missing from its store.
+
+The rest is from reading the code. If that node leads meanwhile, a publish that must read a stage is told to try again. It acknowledges no addition to a stage that it lacks, since a follower first fetches the stage's whole tree.
+Nothing removes another node's copy. But an acknowledged addition is lost if every other copy goes before the fetch ends, as when an operator of two nodes takes "healthy" as leave to empty the other's store.

@@ -115,12 +115,13 @@ func (s *State) noteUnlogged(r Recover, logHead uint64) {
 
 // UnloggedReverts returns those that may have undone an unlogged version. They are unlogged themselves, or came
 // in the week after a recovery that kept such versions or got them back, and the version before them is retained.
-func (s *State) UnloggedReverts() []checkpoint.Reverted {
+// Recorded are the reverts that the audit log has, which count where the checkpoint has none of their paths.
+func (s *State) UnloggedReverts(recorded []checkpoint.Reverted) []checkpoint.Reverted {
 	if len(s.Requests.Unlogged) == 0 {
 		return nil
 	}
 	keys, returned := s.chain.Latest(), s.lastReturnLanded() != 0
-	return slices.DeleteFunc(s.withUnlistedReverts(s.checkpoint.Reverted()), func(r checkpoint.Reverted) bool {
+	return slices.DeleteFunc(s.withUnlistedReverts(s.checkpoint.Reverted(), recorded), func(r checkpoint.Reverted) bool {
 		before, retained := s.Root(r.Version - 1)
 		follows := func(u versionRange) bool {
 			recovered := s.checkpoint.Recovery(trust.Epoch(u.Last + 1)).Stamp
@@ -134,11 +135,16 @@ func (s *State) UnloggedReverts() []checkpoint.Reverted {
 // revertMessage matches what "slipway revert" says unless it is given a message.
 var revertMessage = regexp.MustCompile(`^revert ((to )?\d+|".*")$`)
 
-// withUnlistedReverts adds the unlogged reverts from before [Version9], which no checkpoint lists. Their trees tell their paths.
-func (s *State) withUnlistedReverts(all []checkpoint.Reverted) []checkpoint.Reverted {
+// withUnlistedReverts adds the unlogged reverts from before [Version9], which no checkpoint lists. The audit log or else their trees tell their paths.
+func (s *State) withUnlistedReverts(all, recorded []checkpoint.Reverted) []checkpoint.Reverted {
 	listed := map[uint64]bool{}
 	for _, r := range all {
 		listed[r.Version] = true
+	}
+	for _, r := range recorded {
+		if !listed[r.Version] && s.KeptAt(r.Version) != 0 {
+			all = append(all, r)
+		}
 	}
 	for _, root := range s.roots {
 		if s.Requests.Unlogged.has(root.Version) && !listed[root.Version] && revertMessage.MatchString(root.Message) {
@@ -146,6 +152,16 @@ func (s *State) withUnlistedReverts(all []checkpoint.Reverted) []checkpoint.Reve
 		}
 	}
 	return all
+}
+
+// LatelyUnlogged returns the first and last numbers that the past week's recoveries left unlogged, or zeros.
+func (s *State) LatelyUnlogged(now time.Time) (first, last uint64) {
+	for _, u := range s.Requests.Unlogged {
+		if u.First <= u.Last && InLateWindow(s.checkpoint.Recovery(trust.Epoch(u.Last+1)).Stamp, now) {
+			first, last = min(cmp.Or(first, u.First), u.First), max(last, u.Last)
+		}
+	}
+	return first, last
 }
 
 // UnloggedUntil returns a stamp that no unlogged version's file is later than.
