@@ -150,9 +150,12 @@ keyless servers in a takedown's report; a source that is closed throughout; a sh
 | `TestWhoeverOnlyClaimsToBeAMirrorGetsHalf…` | **Weaker, with the design.** Mirrors with no pass go ahead of readers again, as 0.8.0 promised. So readers' half is now an expected failure, and a mirror with a pass must get 0.42 of the link beside claims, not 0.85. |
 | `TestASiblingOfARevertedJob…` | Follows the design. Its `index.html` beside a pacman package was the loss, and is now a row of the test of refusals. It has more kinds of repository. |
 | `TestADamagedStageTakesAdditions…` | Was expected to fail, and is stricter. It no longer times publishes beside an addition that is stuck, since none is. |
-| The expected failures of uv, `rclone copyto`, the rpm copy, signed dnf 5, a deletion's rerun, a later file behind a symlink, and a burst's stamp | Each now passes, with its demand or more. uv gets a connection for each command and wget a `Referer`, as the real ones have. Behind a proxy uv is a command behind once. |
+| The expected failures of uv, `rclone copyto`, the rpm copy, a deletion's rerun, a later file behind a symlink, and a burst's stamp | Each now passes, with its demand or more. uv gets a connection for each command and wget a `Referer`, as the real ones have. Behind a proxy uv is a command behind once. |
 | `TestKnownARestoredVisitOfUnchangedFiles…` | Its demand would have mixed a download with its sums after a power cut. The new test wants fresh sums after a clean stop, and old ones after a crash. |
 | `TestWhichWgetIsRedirected` | Follows the design, with more rows |
 | `TestARecoveryHoldsALargeRevert…` | Stricter. It had made one file and not 101, since `sh` doesn't expand braces. No other script in `e2e` uses them. |
 | `TestRandomHistoriesOfPowerCutsBesideStuckNodes` | A third of its rollbacks are now to an empty disk, so the same seeds give other histories. The checks are the same. |
 | `TestAnOldMirrorCountsOnlyIf…`, `TestOnlyAMirrorsPassCounts` | The same assertions |
+| The tests of signed dnf 5, and `TestACopyOfTwoFoldersHasOneVersion` | They went with fixes that were undone, and were in no release. Each demand is an expected failure again. |
+| The judge and [what a recovery couldn't keep](bugs/lab-asks-a-recovery-for-what-nobody-had.md) | Rightly looser. One blind spot is left: an addition that was under way at the loss is excused even if its first run never reached the origin. That is one addition for each stager. |
+| The recorder of 0.9.0's log | It only adds entries. No earlier release's record changed. |

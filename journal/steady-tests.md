@@ -220,3 +220,21 @@ With each probe made to yield the processor at random, it failed 13 runs of 40, 
 All passed. `.ci/run` now runs them without the detector, beside the others, for about 70 s of processor time.
 
 **The hunt.** About 180 new and changed tests were repeated on four shared cores, under the detector or with its scheduler alone. None failed in about 6,000 runs. Most of the origin's ran only 10 to 50 times, and the slowest three times, so a flake of a few percent there could have been missed.
+
+## The hunt before 0.9.0's release
+
+A model repeated tests on four shared cores for two hours: about 40,000 runs with the detector's scheduler alone, and 11,000 under the detector. It found [one flake](bugs/signal-makes-a-full-socket-writable.md), which was the product's. Each older test of the origin and the mirror ran only about once, so a flake there would have been missed.
+
+Repeats try only the timings that one machine has. So `e2e` was also run with one timing pushed to its end, by `go test -overlay`.
+
+| Pushed | Tests | Failed |
+|---|---|---|
+| Mirrors are frozen throughout each script that publishes, and so skip versions | All | One, which needs a mirror to object to that very publish |
+| A pause of 0.7 s after each command of such a script, so that mirrors skip none | All | None |
+| A node takes 4 s to open its disk, and gives 503 meanwhile | 163, of the files that restart one | None |
+| A new mirror also holds one earlier version | Two of reruns, with up to 11 versions each | None |
+| The date is a day earlier, or 3 hours, 3 days or 400 days later | Those that carry on from each release's data | None |
+
+**A wrong guess.** With 32 tests at once on four cores that had other work, two failed. One had met a node's 503 for a slow start, and we made the tests wait for each node's disk. But readers try again until their timeout, so it had taken a stall of 30 s, as the other had. The third row passes without that wait, and it was dropped.
+
+**Reading found what repeats hadn't.** The lab lands a stage with an `--id` or with a state folder, at random. CI had failed on the first kind, and [its fix](bugs/lab-takes-a-retrys-right-refusal-for-a-fault.md) left the second.
