@@ -486,12 +486,14 @@ func TestAStopLeavesNoDoubtOfWhatWasDownloaded(t *testing.T) {
 			s.start()
 			s.replace("1", "README", "SHA256SUMS")
 			s.wantBody("1", "/README", "User-Agent", wget)
+			settle() // the visit's change may end after the answer, and a stop that overtakes it leaves a doubt
 			s.stop()
 			if cutOff {
 				must(0, os.Remove(must(filepath.Glob(s.config.State + "/redirector/*/visits.whole"))[0]))
 			}
 			s.start()
 			s.wantStatus(http.StatusOK, "/-/latest")
+			settle()
 			s.start() // which ends no earlier doubt
 			s.replace("2", "SHA256SUMS")
 			settle()
