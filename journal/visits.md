@@ -156,8 +156,8 @@ A recursive wget or rclone reads thousands of files, which no visit can list, an
 | A third visit, for copies alone | Not built. A script's listing would come from it, and not fit that script's sums. |
 | **One visit, which wget's `Referer` and rclone's listings hold (kept)** | Whole through a publish, and the next copy is fresh |
 
-Within an hour a tester had seven regressions from it or its fixes, each a sequence of different commands: a subfolder and then its parent, the pool and then the rest, a download and then a sync. Each has a page, and all but [one](bugs/rclone-job-that-fetches-a-file-and-then-syncs-stays-stale.md) are mended.
-The earlier comparers had passed, since they repeat one command. Nobody has tried the last of those fixes.
+Within an hour a tester had seven regressions from it or its fixes, each a sequence of different commands: a subfolder and then its parent, the pool and then the rest, a download and then a sync. Each has a page, and all are mended, though [the last](bugs/rclone-job-that-fetches-a-file-and-then-syncs-stays-stale.md) only where no proxy is between.
+The earlier comparers had passed, since they repeat one command. A tester of the last of those fixes found [one more](bugs/rclone-job-with-trailing-slashes-stays-stale.md).
 
 The same day's other changes, for uv and pip, left every figure of the model as it was. It has neither those nor a copying tool, so that shows only that the others are unharmed.
 `slipway-lab one-url --duration 5m --two-entries --seed 901` ran once on each side, on four cores of a busy machine, before the last fixes for copies.
@@ -169,4 +169,4 @@ The same day's other changes, for uv and pip, left every figure of the model as 
 
 All three failures were pacman's timeout at a frozen redirector, which runs no rule. The two came in the same second of one freeze.
 
-That tester's comparer runs 361 pairs of wget's commands, six commands each. Of the 2,166, 0.8.0 mixed 227 and left 43 stale, the build before these changes 201 and 368, and the last one 9 and 308. Those nine are [one bug](bugs/script-gets-an-old-listing-and-new-sums.md). Its 121 pairs of rclone's had none mixed.
+That tester's comparer runs 361 pairs of wget's commands, six commands each. Of the 2,166, 0.8.0 mixed 227 and left 43 stale, the build before these changes 201 and 368, and the last one 9 and 308. Those nine were [one bug](bugs/script-gets-an-old-listing-and-new-sums.md), whose fix left none mixed and 307 stale. Its 121 pairs of rclone's had none mixed.

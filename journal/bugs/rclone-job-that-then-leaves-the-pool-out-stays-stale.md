@@ -1,6 +1,6 @@
 # An rclone job that then leaves the pool out stays stale
 
-State: fixed, and in no release, but for a folder that is given with its last slash
+State: fixed, and in no release
 
 **Found by** a model that read [the fix before](rclone-job-that-copies-the-pool-first-stays-stale.md). It was a regression from 0.8.0.
 
@@ -12,4 +12,4 @@ State: fixed, and in no release, but for a folder that is given with its last sl
 
 **Test.** `TestAJobWhoseSyncLeavesThePoolOutGetsTheNewestVersion`, seen to fail without the fix, and the case.
 
-**What remains.** For `r/pool/` it sends no `HEAD`. Its listing is then just that of a sync of `r` which has stalled, so it stays stale for the minute.
+**What remains.** For `r/pool/` it sends no `HEAD`, which is [a bug of its own](rclone-job-with-trailing-slashes-stays-stale.md).

@@ -12,4 +12,4 @@ State: fixed, and in no release
 
 **Test.** `TestUvThatAsksForANewProjectBesideAnotherHasOneVersion`, seen to fail without the fix, `TestAMissingPageBeginsNoCommandOnceAnotherHasBeenGiven`, and the case.
 
-**Cost.** Such a command can fail to find the project.
+**Cost.** Such a command could fail to find the project, until [the two changes became one](new-python-project-is-not-found-at-the-redirector.md).

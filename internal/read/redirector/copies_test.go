@@ -325,35 +325,96 @@ func TestKnownACopyOfTwoFoldersThatAPublishOvertakesHasOneVersion(t *testing.T) 
 	testbug.Known(t, "wget-copy-of-two-folders-is-mixed", fault)
 }
 
-func TestKnownAListingFitsTheSumsThatFollowIt(t *testing.T) {
-	var fault error
+func TestAListingFitsTheSumsThatFollowIt(t *testing.T) {
 	simulate(t, func(s *site) {
 		s.start()
 		s.replace("1", "r/SHA256SUMS")
 		s.wantBody("1", "/r/SHA256SUMS", "User-Agent", wget)
 		s.replace("2", "r/SHA256SUMS")
-		time.Sleep(visit.Pause)
-		listed := s.get("/r/", "User-Agent", wget).Get("Slipway-Version")
-		if got := s.get("/r/SHA256SUMS", "User-Agent", wget).Get("Slipway-Version"); got != listed {
-			fault = fmt.Errorf("it lists version %s, and gets the sums of %s", listed, got)
+		for range 3 {
+			time.Sleep(visit.Pause)
+			listed := s.get("/r/", "User-Agent", wget).Get("Slipway-Version")
+			if got := s.get("/r/SHA256SUMS", "User-Agent", wget).Get("Slipway-Version"); got != listed {
+				t.Errorf("it lists version %s, and gets the sums of %s", listed, got)
+			}
+		}
+		s.wantBody("2", "/r/SHA256SUMS", "User-Agent", wget)
+	})
+}
+
+func TestKnownAListingFitsTheSumsThatFollowAPublish(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/SHA256SUMS")
+		s.wantStatus(http.StatusOK, "/r/", "User-Agent", wget)
+		s.replace("2", "r/SHA256SUMS")
+		if got := s.get("/r/SHA256SUMS", "User-Agent", wget).body; got != "1" {
+			fault = fmt.Errorf("it gets the sums of version %s", got)
 		}
 	})
 	testbug.Known(t, "script-gets-an-old-listing-and-new-sums", fault)
 }
 
-func TestKnownAJobThatFetchesAFileAndThenSyncsGetsTheNewestVersion(t *testing.T) {
-	var fault error
+// runJob runs a job twice, with a publish between, and reports an answer that is not the newest. Each step is a command of rclone's.
+func runJob(t *testing.T, steps [][]string, headers ...string) (fault error) {
+	headers = append(headers, rclone...)
 	simulate(t, func(s *site) {
 		s.start()
 		for _, text := range []string{"1", "2"} {
-			s.replace(text, "NEWS", "r/a")
+			s.replace(text, "NEWS", "r/pool/a", "r/Packages")
 			time.Sleep(visit.Pause)
-			s.get("/NEWS", rclone...)
-			s.get("/r/", rclone...)
-			if got := s.get("/r/a", rclone...).body; got != text {
-				fault = fmt.Errorf("it gets version %s", got)
+			for _, paths := range steps {
+				s.asOneCommand(func(d *door) {
+					for _, path := range paths {
+						if got := d.get(path, headers...).body; !strings.HasSuffix(path, "/") && got != text {
+							fault = fmt.Errorf("%s is of version %s", path, got)
+						}
+					}
+				})
 			}
 		}
 	})
-	testbug.Known(t, "rclone-job-that-fetches-a-file-and-then-syncs-stays-stale", fault)
+	return fault
+}
+
+var (
+	fileFirst = [][]string{{"/NEWS"}, {"/r/", "/r/Packages"}}
+	poolFirst = [][]string{{"/r/pool/", "/r/pool/a"}, {"/r/", "/r/Packages"}}
+)
+
+func TestAJobOfSeveralRclonesGetsTheNewestVersion(t *testing.T) {
+	for _, steps := range [][][]string{fileFirst, poolFirst} {
+		if err := runJob(t, steps); err != nil {
+			t.Error(steps, err)
+		}
+	}
+}
+
+func TestKnownAJobOfSeveralRclonesGetsTheNewestVersionThroughAProxy(t *testing.T) {
+	t.Run("file", func(t *testing.T) {
+		testbug.Known(t, "rclone-job-that-fetches-a-file-and-then-syncs-stays-stale", runJob(t, fileFirst, "X-Forwarded-For", "192.0.2.1"))
+	})
+	t.Run("pool", func(t *testing.T) {
+		testbug.Known(t, "rclone-job-with-trailing-slashes-stays-stale", runJob(t, poolFirst, "X-Forwarded-For", "192.0.2.1"))
+	})
+}
+
+func TestASyncThatStallsBeforeAnEarlierCommandsFolderKeepsItsVersion(t *testing.T) {
+	for _, stall := range []time.Duration{visit.Pause, time.Minute} {
+		simulate(t, func(s *site) {
+			s.start()
+			s.replace("1", "r/pool/a")
+			s.asOneCommand(func(d *door) { d.wantStatus(http.StatusOK, "/r/pool/", rclone...) })
+			s.asOneCommand(func(d *door) {
+				d.wantStatus(http.StatusOK, "/r/", rclone...)
+				s.replace("2", "r/pool/a")
+				if time.Sleep(stall); stall == time.Minute {
+					d.site.client.CloseIdleConnections()
+				}
+				d.wantStatus(http.StatusOK, "/r/pool/", rclone...)
+				d.wantBody("1", "/r/pool/a", rclone...)
+			})
+		})
+	}
 }

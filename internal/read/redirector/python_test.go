@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborline/slipway/internal/read/redirector/visit"
+	"github.com/harborline/slipway/internal/testutil/testbug"
 )
 
 var (
@@ -176,4 +177,39 @@ func TestUvThatAsksForANewProjectBesideAnotherHasOneVersion(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestUvFindsANewProjectWhicheverPageItAsksForFirst(t *testing.T) {
+	for _, pages := range [][]string{{"new", "app"}, {"app", "new"}} {
+		simulateThree(t, func(s *site, doors []*door) {
+			s.replace("1", projects...)
+			for _, name := range []string{"b", "app", "a"} {
+				doors[0].wantBody("1", "/simple/"+name+"/", uv...)
+			}
+			s.replace("2", append(projects, "simple/new/index.html")...)
+			time.Sleep(2 * visit.Pause)
+			var asking sync.WaitGroup
+			for _, name := range pages {
+				asking.Go(func() { doors[0].wantBody("2", "/simple/"+name+"/", uv...) })
+				time.Sleep(time.Microsecond)
+			}
+			asking.Wait()
+		})
+	}
+}
+
+func TestKnownPipFindsANewProjectThroughAProxy(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		pip := []string{"X-Forwarded-For", "192.0.2.1", "User-Agent", "pip/24.0", "Accept", uv[3]}
+		s.start()
+		s.replace("1", projects...)
+		s.wantBody("1", "/simple/app/", pip...)
+		s.replace("2", append(projects, "simple/new/index.html")...)
+		time.Sleep(visit.Pause)
+		if got := s.get("/simple/new/", pip...).status; got != http.StatusOK {
+			fault = fmt.Errorf("it gets %d", got)
+		}
+	})
+	testbug.Known(t, "new-python-project-is-not-found-at-the-redirector", fault)
 }

@@ -67,7 +67,7 @@ func newRequest(x serve.Exchange, raw string) *request {
 		r.kind = filename.Index
 	}
 	r.setKind(r.kind)
-	if (strings.HasPrefix(x.UserAgent(), "uv/") || r.isPip()) && !r.isProxied() {
+	if (strings.HasPrefix(x.UserAgent(), "uv/") || r.isPip() || r.isRclone() && !r.Close) && !r.isProxied() {
 		r.opens = serve.OfConnection[visit.Connection](x).Use()
 		r.reuses = !r.opens
 	}

@@ -70,7 +70,14 @@ func (t *treeHandler) hasWholeIndex(r *request) bool {
 
 func (t *treeHandler) findInVisit(r *request, asked visit.Request, connection *visit.Connection) (source, error) {
 	ctx := r.Context()
-	v, err := t.enter(ctx, r.key, asked, func(v visit.Visit, offer visit.Offer) visit.Visit { return v.Ask(asked, offer, time.Now()) })
+	v, err := t.enter(ctx, r.key, asked, func(v visit.Visit, offer visit.Offer) visit.Visit {
+		v = v.Ask(asked, offer, time.Now())
+		// A new project's page may move a visit only as a command's first, before another has been given old.
+		if v.Version < offer.Version && serve.IsPythonInstaller(r.Request) && v.Rounds.BeginWithMissing(asked) && t.isAdded(ctx, r.path, v.Version, offer.Version) {
+			return v.MovedTo(offer.Version)
+		}
+		return v
+	})
 	if err != nil {
 		return source{}, err
 	}
@@ -113,13 +120,21 @@ func (t *treeHandler) findInVisit(r *request, asked visit.Request, connection *v
 	return from, err
 }
 
-// findNew moves a visit to the newest version, if that has a file which is missing from its own.
-// A new project's page may do so only as a command's first, and until another has been given old.
-func (t *treeHandler) findNew(r *request, asked visit.Request, v visit.Visit, missing source) (source, error) {
-	isPage, isPlain := serve.IsPythonInstaller(r.Request), r.client != packageManager && !asked.Continues
-	mayMove := func(v visit.Visit) bool {
-		return isPage && v.Rounds.BeginWithMissing(asked) || !isPage && isPlain && !v.HasEntry()
+// isAdded reports whether a path is known to be missing from one version, and to be in a newer one.
+func (t *treeHandler) isAdded(ctx context.Context, file string, older, newer uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, compareWithin)
+	defer cancel()
+	if had, err := t.entryIn(ctx, older, file); err != nil || had.Kind != manifest.Absent {
+		return false
 	}
+	has, err := t.entryIn(ctx, newer, file)
+	return err == nil && has.Kind != manifest.Absent
+}
+
+// findNew moves a plain client's visit to the newest version, if that has a file which is missing from its own.
+func (t *treeHandler) findNew(r *request, asked visit.Request, v visit.Visit, missing source) (source, error) {
+	isPlain := !serve.IsPythonInstaller(r.Request) && r.client != packageManager && !asked.Continues
+	mayMove := func(v visit.Visit) bool { return isPlain && !v.HasEntry() }
 	if !mayMove(v) {
 		return missing, nil
 	}

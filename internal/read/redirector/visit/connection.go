@@ -2,7 +2,7 @@ package visit
 
 import "slices"
 
-// A Connection is one of apt's, pacman's, pip's or uv's, with no proxy between. It belongs to one command, so it keeps to that command's version
+// A Connection is one of apt's, pacman's, pip's, uv's or rclone's, with no proxy between. It belongs to one command, so it keeps to that command's version
 // when the visit moves on a guess, or for another machine at the address. The zero value has been given nothing.
 type Connection struct {
 	version  uint64

@@ -20,6 +20,12 @@ func (t Trail) copiesAgain(r Request, quiet time.Duration) bool {
 	return isFree && slices.Contains(t.Folders, r.Path) || mayHurry && t.Stale > MaxStale
 }
 
+// runsAgain reports whether a job of several rclone commands begins again, with the request that began its visit.
+// A command that has only stalled would use a connection that it has, until that is closed as idle.
+func (t Trail) runsAgain(r Request, quiet time.Duration) bool {
+	return r.Syncs && r.Opens && quiet >= Pause && quiet < keptOpen && len(t.Owed) == 0 && t.hasCopied() && t.Reads[0].Path == r.Path
+}
+
 func (t Trail) hasCopied() bool { return t.Copying && slices.ContainsFunc(t.Reads, Read.isFolder) }
 
 func isNoFolder(read Read) bool { return !read.isFolder() }

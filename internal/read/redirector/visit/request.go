@@ -33,7 +33,7 @@ type Request struct {
 	Syncs bool
 	// compares says that this is such a HEAD.
 	compares bool
-	// Opens says that it is the first on its connection, of a client that keeps its connections until its command ends, as uv and pip do.
+	// Opens says that it is the first on its connection, of a client that keeps its connections until its command ends, as uv, pip and rclone do.
 	// Reuses says that it is a later one.
 	Opens, Reuses bool
 	// Builds says that after a source package the client starts a child, which may ask for pages that its parent keeps, as pip does.

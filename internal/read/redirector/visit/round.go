@@ -88,8 +88,8 @@ func (o Rounds) comeAgain(r Request, quiet time.Duration, asks int) (begins, inT
 			return true, true
 		}
 	}
-	// uv asks for each page once, in any order after the first, and in mid-command it has a connection.
-	if last := lastRound(o.Turns); r.Opens && !r.Builds && quiet >= Pause && len(last) > 0 && last[0].Name == name {
+	// uv asks for each page once, in any order, and in mid-command it has a connection.
+	if r.Opens && !r.Builds && !r.Syncs && quiet >= Pause && slices.ContainsFunc(lastRound(o.Turns), Turn{Name: name}.isSameAs) {
 		return true, true
 	}
 	needed := otherRounds

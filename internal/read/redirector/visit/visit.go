@@ -5,7 +5,7 @@
 //
 //   - nobody can tell: all that it has read is the same in the newer version, except what is being asked for again at this moment;
 //   - it has been silent, with no answer unfinished;
-//   - it copies a folder again: see [Trail.copiesAgain];
+//   - it copies a folder again: see [Trail.copiesAgain] and [Trail.runsAgain];
 //   - it polls, which is the one guess: see [Rounds];
 //   - it is never quiet: see [Trail.isOverdue].
 //
@@ -32,6 +32,8 @@ const (
 	// SlowestLink is that which is allowed for behind a proxy, in bytes a second.
 	SlowestLink = 25_000
 
+	// keptOpen is well within the minute for which rclone keeps an idle connection.
+	keptOpen = 50 * time.Second
 	// busyAsks is how often a file is asked for after [Patience] has run out, before its address counts as never quiet.
 	busyAsks = 50
 	// wideRound is so many entry points, asked for again at once, that they begin a round although their client can't ask for all at once.
@@ -99,6 +101,9 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 	if r.Copies && r.Syncs {
 		return v.copied(r.Path, Index, offer, now)
 	}
+	if r.Copies && offer.isNewer(r.Path, v.Version) { // the sums that follow must fit this old listing
+		return v.copied(r.Path, File, offer, now)
+	}
 	if r.Looks {
 		return v
 	}
@@ -146,7 +151,7 @@ func (v Visit) Ask(r Request, offer Offer, now time.Time) Visit {
 
 // isEndedBy reports whether a request can only be of a new command. conda and its kin give up at a refusal, before they have asked for the rest.
 func (t Trail) isEndedBy(r Request, quiet time.Duration) bool {
-	return quiet >= Pause && t.Refused && r.Parallel || t.copiesAgain(r, quiet)
+	return quiet >= Pause && t.Refused && r.Parallel || t.copiesAgain(r, quiet) || t.runsAgain(r, quiet)
 }
 
 // Holds reports whether the request that [Visit.Ask] has just had must wait, for a [Moment] or until the version changes, and then [Visit.Take].
