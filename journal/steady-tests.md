@@ -238,3 +238,6 @@ Repeats try only the timings that one machine has. So `e2e` was also run with on
 **A wrong guess.** With 32 tests at once on four cores that had other work, two failed. One had met a node's 503 for a slow start, and we made the tests wait for each node's disk. But readers try again until their timeout, so it had taken a stall of 30 s, as the other had. The third row passes without that wait, and it was dropped.
 
 **Reading found what repeats hadn't.** The lab lands a stage with an `--id` or with a state folder, at random. CI had failed on the first kind, and [its fix](bugs/lab-takes-a-retrys-right-refusal-for-a-fault.md) left the second.
+
+**One that the hunt missed.** `TestAStopLeavesNoDoubtOfWhatWasDownloaded` failed in a model's run of its package, and then in 3 of 123 runs on busy cores. It stopped the redirector as soon as it had an answer. A stop that overtakes the end of the visit's change rightly leaves no mark of a whole log.
+The test now lets simulated time pass first, and asks the same. It passed 132 runs beside those.
