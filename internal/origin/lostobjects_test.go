@@ -320,6 +320,40 @@ func TestKnownANodeThatStartsOnAnEmptyStoreHasItsStagesOnceItIsHealthy(t *testin
 	testbug.Known(t, "empty-store-starts-without-its-stages", fault)
 }
 
+func TestKnownALeaderThatLacksARottedStageTakesOtherPublishes(t *testing.T) {
+	simulate(t, 3, func(t *testing.T, c *cluster) {
+		lost, emptied, others := noise(1, 1000), c.Nodes[2], c.Nodes[:2]
+		c.Publish(files{"f": "one"})
+		stageFiles(t, c.Client(c.AdminKey), "s", files{"a": lost})
+		time.Sleep(2 * time.Second)
+		for _, n := range c.Nodes {
+			n.Stop()
+		}
+		for _, n := range others {
+			rot(t, n, lost)
+		}
+		check(t, os.RemoveAll(filepath.Join(emptied.Dir, store.DirName)))
+		for _, n := range c.Nodes {
+			n.Start()
+		}
+		time.Sleep(10 * time.Second)
+		for try := 0; c.Leader() != emptied; try++ {
+			if try == 30 {
+				t.Fatal("it never led")
+			}
+			for _, n := range others {
+				n.Stop()
+			}
+			time.Sleep(5 * time.Second) // so that it is standing when they return
+			for _, n := range others {
+				n.Start()
+			}
+			time.Sleep(3 * time.Second)
+		}
+		testbug.Known(t, "leader-that-lacks-a-rotted-stage-refuses-every-publish", overwrite(t, c.Client(c.AdminKey), files{"g": "unrelated"}))
+	})
+}
+
 func TestADamagedStageWaitsForNoSilentNode(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, c *cluster) {
 		client, lost := c.Client(c.AdminKey), noise(1, 1000)

@@ -14,6 +14,7 @@ func TestKnownACrashHoldsNoUnreadSumsBack(t *testing.T) {
 		s.start()
 		s.replace("1", "README", "SHA256SUMS")
 		s.wantBody("1", "/README", "User-Agent", wget)
+		settle()
 		s.stop()
 		must(0, os.Remove(must(filepath.Glob(s.config.State + "/redirector/*/visits.whole"))[0])) // which a crash doesn't leave
 		s.start()
