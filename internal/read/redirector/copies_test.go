@@ -342,6 +342,23 @@ func TestAListingFitsTheSumsThatFollowIt(t *testing.T) {
 	})
 }
 
+func TestAScriptThatPollsAnOldListingMovesAfterAMinute(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/SHA256SUMS")
+		s.wantBody("1", "/r/SHA256SUMS", "User-Agent", wget)
+		s.replace("2", "r/SHA256SUMS", "r/added")
+		var listing string
+		for range visit.Patience/time.Second + 5 {
+			time.Sleep(time.Second)
+			listing = s.get("/r/", "User-Agent", wget).body
+		}
+		if !strings.Contains(listing, "added") {
+			t.Errorf("it still lists %s", listing)
+		}
+	})
+}
+
 func TestKnownAListingFitsTheSumsThatFollowAPublish(t *testing.T) {
 	var fault error
 	simulate(t, func(s *site) {

@@ -213,3 +213,24 @@ func TestKnownPipFindsANewProjectThroughAProxy(t *testing.T) {
 	})
 	testbug.Known(t, "new-python-project-is-not-found-at-the-redirector", fault)
 }
+
+func TestKnownAJobThatEndsWithANewProjectFindsIt(t *testing.T) {
+	var fault error
+	simulate(t, func(s *site) {
+		pip := []string{"User-Agent", "pip/24.0", "Accept", uv[3]}
+		s.start()
+		for _, name := range []string{"first", "second"} {
+			s.replace(name, append(projects, "simple/"+name+"/index.html")...)
+			time.Sleep(visit.Pause)
+			for _, page := range []string{"app", "a", name} {
+				if page == name {
+					time.Sleep(time.Second) // another pip starts
+				}
+				if got := s.get("/simple/"+page+"/", pip...).status; got != http.StatusOK {
+					fault = fmt.Errorf("it gets %d for %s", got, page)
+				}
+			}
+		}
+	})
+	testbug.Known(t, "pip-job-that-ends-with-a-new-project-keeps-failing", fault)
+}

@@ -37,7 +37,8 @@ func (t *Trail) noteListing(r Request, quiet time.Duration) {
 	if len(t.Reads) == 0 || r.Syncs { // a file that rclone then fetches again is no poll
 		t.Rounds = Rounds{}
 	}
-	begins := (r.Syncs || r.Follows) && !t.Copying || !r.Follows && (len(t.Reads) == 0 || quiet >= Pause && (r.Syncs || t.hasCopied()))
+	polls := !r.Syncs && t.Stale > Patience && t.hasCopied() // a script that waits for a release may never pause
+	begins := (r.Syncs || r.Follows) && !t.Copying || !r.Follows && (len(t.Reads) == 0 || polls || quiet >= Pause && (r.Syncs || t.hasCopied()))
 	t.Folders = slices.Clone(t.Folders)
 	for i, folder := range t.Folders {
 		switch {
