@@ -60,3 +60,26 @@ Consensus, the store and the transfer of versions gave no find. A comparer that 
 
 **The lab's judge** gained rules for indexes, write-once paths, jobs' keys and the redirector, and a prepared landing. It caught four planted bugs, and no real one in 24 runs.
 Its first stage had 2,500 files and was never prepared, which only a print in the origin showed.
+## The release
+
+Three new models tested the code for an hour, and four more took the fixes as they landed, for about half an hour each.
+
+| Tested | Finds | Notes |
+|---|---|---|
+| The core, with a record checked against the promises | 2 stalls | Both beside a full node after a power cut. 21 runs lost and mixed nothing. |
+| Clients and connectors | 13: 6 wrong answers, 7 others | Nine pass on 0.8.0. |
+| The operator's tools and the upgrade | 3: 1 loss, 1 leak, 1 other | And three errors in the manual. |
+| The fixes to reruns and stages | 8: 2 losses, 1 wrong answer, 5 others | Six were regressions of those fixes. |
+| The fixes to recovery and mirrors | 3: 2 losses, 1 wrong answer | 0.8.0 has all three. |
+| The fixes to the redirector | 15: 10 mixed answers, 5 stale ones | Most were regressions. |
+| The last fixes | 5: 2 stale answers, 2 failed commands, 1 stall | Four were regressions at the redirector. |
+
+**What that shows.** The core has gone quiet, and the redirector's guess of where a command begins has not. Each round of fixes for wget, rclone, pip and uv brought a smaller round of finds.
+The choice throughout was to be stale before being mixed, so several tools are now staler than on 0.8.0. The last fix, for a script that polls a listing, has had no tester.
+
+**The fault runner's own faults** failed CI twice, and [a build that kills commands late](bugs/lab-takes-a-retrys-right-refusal-for-a-fault.md) found four more such faults, and four bugs in retries.
+
+**The quiet lag** is unchanged. With the same command and one seed, in turns, the slowest fast mirror of the first six publishes took 1.25, 1.18 and 1.18 s on 0.8.0, and 1.17, 1.20 and 1.18 s on 94d696c1.
+The slowest first copy took 7.5, 6.5 and 7.4 s, against 6.7, 7.5 and 12.8.
+
+**Stored data** of 0.4.0 to 0.8.0 passed all 99 checks on 85c64371, and a running 0.8.0 cluster was upgraded a node at a time. 0.3.0 failed one of 84, for [a known limit](bugs/rebooted-slow-mirror-serves-no-latest.md).

@@ -128,10 +128,10 @@ A number with several causes has a page for each.
 | [107. Publishes exit 1 under a minority's faults](107-publishes-exit-1.md) | fixed, if this was its cause: the first sighting's messages were not kept |
 | [108. `--once` overruns its timeout, and a seed that vanishes stops the first copy](108-once-timeout-and-vanished-seed.md) | fixed |
 | [109. A state folder that fills after the save gives exit 8](109-full-state-folder-exits-8.md) | fixed, but for copy-on-write file systems and a folder with no room for a reserve |
-| [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed (a wait of 20 to 60 s remains when more than eight relays keep requests waiting and give nobody anything, or all freeze in the middle of a change) |
+| [110. A mirror lacks a version for more than 10 s](110-mirror-lacks-a-version-for-too-long.md) | partly fixed (a wait of 20 to 80 s remains when more than eight relays keep requests waiting and give nobody anything, or all freeze in the middle of a change) |
 | [111. Publishes were unfinished on 1 Mbit/s when a run ended](111-unfinished-on-slow-links.md) | only slow |
 | [112. `slow outlast` and `slow first-copy` miss their limits on some seeds](112-slow-scenarios-miss-their-targets.md) | only slow |
-| [113. Anyone can ask as a mirror, and readers behind a proxy can slow publishing](113-anyone-can-ask-as-a-mirror.md) | fixed for the asker's word; a proxy still needs `upload_limit` |
+| [113. Anyone can ask as a mirror, and readers behind a proxy can slow publishing](113-anyone-can-ask-as-a-mirror.md) | partly fixed (a false claim still goes ahead of readers, since a mirror with no key must; a proxy still needs `upload_limit`) |
 | [114. Clean-up passes `--disk-limit`, and a full Btrfs volume can stay full](114-full-disks.md) | partly fixed |
 | [115. The leader's memory grows with retained versions, and slow peers can hold a fast mirror](115-memory-and-slow-peers.md) | only costly and slow |
 
@@ -520,7 +520,7 @@ Those that had no page above.
 | [`recover` advises giving up versions that other mirrors hold](recover-advises-up-to-after-one-mirror.md) | fixed, but for a mirror that nothing names |
 | [A backup's stage lands twice, and undoes a revert](limit-backup-revives-landed-stage.md) | fixed |
 | [The oldest of a majority of old disks only says "electing a leader"](oldest-disk-says-electing.md) | fixed |
-| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | fixed |
+| [A flood of small requests starves a crowd's downloads](small-requests-starve-downloads.md) | partly fixed (not for a flood that connects anew for each request) |
 | [A server with room says that it is busy as a takedown arrives](takedown-answers-busy.md) | fixed |
 | [A takedown takes effect only once the one before it is saved](v6-order-waits-for-the-one-before.md) | fixed |
 | [One unreachable mirror makes `recover` give up all that are silent](v6-silent-mirrors-are-all-or-nothing.md) | fixed |
@@ -693,7 +693,7 @@ Those that had no page above.
 | [Left-behind nodes with no mirror acknowledge a publish](left-behind-nodes-lose-a-publish.md) | fixed |
 | [Long symlink stops exports on xfs](long-symlink-stops-exports-on-xfs.md) | fixed |
 | [A store that had lost a chunk list said that it had complied](lost-chunk-list-counts-as-complied.md) | fixed |
-| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | fixed, but for names, which the retired key can use up for a week; no fix keeps the promise that a name has one meaning |
+| [A lost disk's key erased a file after a recovery](lost-disks-key-erases-a-file-after-recover.md) | partly fixed (for a week the retired key can still use up names; the fix that was built gave true tags a second meaning) |
 | [An object that is lost everywhere keeps new nodes out](lost-object-keeps-new-nodes-out.md) | partly fixed (not for the head) |
 | [Without `--depends`, an index landed without its package](manuals-index-lands-without-its-package.md) | fixed |
 | [Many chunk lists blocked all takedowns](many-chunk-lists-block-takedowns.md) | fixed |
@@ -916,7 +916,7 @@ Those that had no page above.
 | [A file that is rewritten unchanged blocks deletions](rewritten-unchanged-file-blocks-deletions.md) | fixed |
 | [`rotate` erased a file that a retired key had only withheld](rotate-erases-a-withheld-file.md) | fixed |
 | [A builder's third run undoes a revert](second-rerun-of-a-builder-undoes-a-revert.md) | fixed |
-| [Sockets take a small mirror past 200 MiB](sockets-pass-a-small-mirrors-memory.md) | fixed for a crowd of downloads; bytes in flight still come on top |
+| [Sockets take a small mirror past 200 MiB](sockets-pass-a-small-mirrors-memory.md) | partly fixed (a crowd fits on average, but not if all of its sockets are full; bytes in flight still come on top) |
 | [A staged index lands without a package that was staged after it](staged-index-outlives-a-later-package.md) | fixed |
 | [`stat` kept a mount's taken-down file readable](stat-keeps-a-mounts-taken-down-file-readable.md) | fixed |
 | [`status --wait` passes a version under an uncommitted tail](status-wait-passes-a-version-under-an-uncommitted-tail.md) | fixed |
@@ -1060,7 +1060,7 @@ Those that had no page above.
 | [A cache fetches an old origin's checkpoint for ever](cache-fetches-an-old-origins-checkpoint-for-ever.md) | fixed |
 | [A cache has no config file](cache-has-no-config-file.md) | fixed |
 | [A cache that uses up the inodes stays on its version](cache-that-uses-up-the-inodes-stays-on-its-version.md) | fixed |
-| [A CDN that hides a range splices a download](cdn-that-hides-a-range-splices-a-download.md) | fixed for curl and wget 1 while a mirror of 0.9.0 has the file; otherwise only for wget behind nginx or Varnish 7.1 |
+| [A CDN that hides a range splices a download](cdn-that-hides-a-range-splices-a-download.md) | fixed for curl and wget while a mirror of 0.9.0 has the file; otherwise only for wget behind nginx or Varnish 7.1 |
 | [check-indexes ignores .slipwaypartial](check-indexes-ignores-slipwaypartial.md) | fixed |
 | [check-indexes passes a stale repodata.json.zst](check-indexes-passes-a-stale-conda-zst.md) | fixed |
 | [A clean-up job's rerun deleted a restored file again](cleanup-jobs-rerun-deletes-a-restored-file-again.md) | fixed |
@@ -1088,16 +1088,20 @@ Those that had no page above.
 | [A delayed grant revives a forgotten key](delayed-grant-revives-a-forgotten-key.md) | fixed |
 | [A delayed `stage open` undoes a close](delayed-stage-open-undoes-a-close.md) | fixed |
 | [Deleted packages lock registrars out](deleted-packages-lock-registrars-out.md) | fixed |
+| [A deletion that was reverted after a recovery was blamed on it](deletion-reverted-after-a-recovery-is-blamed-on-it.md) | fixed |
 | [A redirector's request outlives its client](direct-request-outlives-its-client.md) | fixed |
 | [A dnf that polls keeps a lost version](dnf-that-polls-keeps-a-lost-version.md) | fixed |
 | [dnf under mock gets two versions](dnf-under-mock-gets-two-versions.md) | fixed |
 | [dnf 4 installs from the origin while the mirrors are behind](dnf4-installs-from-the-origin-while-mirrors-are-behind.md) | fixed |
 | [dnf 5 is mixed while it asks about a key](dnf5-is-mixed-while-it-asks-about-a-key.md) | fixed |
+| [A dnf 5 that was stopped twice at its prompt is mixed](dnf5-stopped-twice-at-its-prompt-is-mixed.md) | fixed, and in no release |
+| [A dnf 5 that once declined a key is mixed](dnf5-that-once-declined-a-key-is-mixed.md) | fixed |
 | [dnf 5 with four changed repositories stays stale](dnf5-with-four-changed-repositories-stays-stale.md) | fixed |
-| [dnf 5 with many signed repositories stays stale](dnf5-with-signed-repositories-stays-stale.md) | open; 0.8.0 passes |
+| [dnf 5 with many signed repositories stays stale](dnf5-with-signed-repositories-stays-stale.md) | open; 0.8.0 passes. Two fixes were built, and each brought a mix back |
 | [A download after a `.db` file disagrees with its sums](download-after-a-db-file-disagrees-with-its-sums.md) | fixed |
 | [A download disagrees with a checksum of another name](download-disagrees-with-a-checksum-of-another-name.md) | fixed |
 | [A download named .img.7z keeps other downloads old](download-named-img-7z-keeps-other-downloads-old.md) | fixed, and in no release |
+| [A download named `.zstd` or `sources` keeps other downloads old](download-named-zstd-or-sources-keeps-other-downloads-old.md) | partly fixed |
 | [A download, another, and then its sums disagree](download-then-another-then-its-sums-disagree.md) | fixed |
 | [Dropping a revoked key ends an embargo](dropping-a-revoked-key-ends-an-embargo.md) | fixed |
 | [Dropping an architecture is refused](dropping-an-architecture-is-refused.md) | fixed |
@@ -1111,20 +1115,23 @@ Those that had no page above.
 | [An embargoed file lands during a rolling upgrade from 0.7.0](embargoed-file-lands-during-a-rolling-upgrade.md) | fixed |
 | [An index with no bytes replaces a working one](emptied-index-is-published.md) | fixed |
 | [An emptied pacman repository keeps its old signature](emptied-pacman-repository-keeps-its-old-signature.md) | fixed |
+| [A node that started on an empty store never got its stages](empty-store-starts-without-its-stages.md) | partly fixed (such a node counts for some seconds before it has them) |
 | [A visit that has ended still gives an old archive](ended-visit-still-gives-an-old-archive.md) | fixed |
 | [An export dates an index back at its next change after a recovery](export-dates-an-index-back-after-its-next-change.md) | fixed |
 | [A failed reload is missing from `/status`](failed-reload-is-missing-from-status.md) | fixed |
 | [A failed `revoke` takes effect at a later recovery](failed-revoke-takes-effect-at-a-later-recovery.md) | fixed |
 | [A far micromamba with six channels stays stale](far-micromamba-with-six-channels-stays-stale.md) | fixed |
+| [A far node takes over 10 s to join](far-node-takes-over-10s-to-join.md) | open |
 | [A far parallel pacman with many repositories stays stale](far-parallel-pacman-with-many-repositories-stays-stale.md) | fixed |
 | [A far site that reboots beside a silent origin never gives `/latest`](far-site-that-reboots-beside-a-silent-origin-never-gives-latest.md) | fixed |
 | [An empty list's first package is refused if the pool is elsewhere](first-package-of-an-empty-list-is-refused-if-the-pool-is-elsewhere.md) | open |
+| [A suite's first Release lands without some architectures](first-release-lands-without-some-architectures.md) | open; the one possible fix was built, and stops sound archives |
 | [The first returned stage is too old to land](first-returned-stage-is-too-old-to-land.md) | fixed |
 | [A restored disk that fits its mark shows one version less](fitting-mark-shows-one-version-less.md) | fixed |
 | [Five downloads and then their sums disagree](five-downloads-then-their-sums-disagree.md) | fixed |
 | [A fix to a staged file makes the stage start over](fix-to-a-staged-file-makes-the-stage-start-over.md) | fixed |
 | [A flat repository beneath dists is refused](flat-repository-beneath-dists-is-refused.md) | fixed |
-| [A folder that 0.8.0 deleted let a symlink rewrite a write-once path](folder-deleted-before-the-upgrade-lets-a-symlink-rewrite-a-write-once-path.md) | fixed, but for a link to over 10,000 paths or a file that is put behind it later |
+| [A folder that 0.8.0 deleted let a symlink rewrite a write-once path](folder-deleted-before-the-upgrade-lets-a-symlink-rewrite-a-write-once-path.md) | fixed, but for a version that gives over 10,000 paths through symlinks |
 | [The follow script deletes `.slipwaypartial`](follow-script-deletes-slipwaypartial.md) | fixed |
 | [A former symlink counts as write-once, and splices a download](former-symlink-counts-as-write-once-and-splices.md) | fixed |
 | [A frozen mirror makes `pin` miss a new folder](frozen-mirror-makes-pin-miss-a-new-folder.md) | fixed |
@@ -1140,10 +1147,13 @@ Those that had no page above.
 | [A full mount fails every read after a rotation](full-mount-fails-every-read-after-a-rotation.md) | fixed |
 | [A peer with a full disk gave no index, and passed its health check](full-peer-gives-503-and-passes-healthz.md) | fixed |
 | [A full mirror that rests repairs nothing](full-resting-mirror-repairs-nothing.md) | fixed |
+| [A full state disk deletes an export's unfinished copy](full-state-disk-deletes-an-exports-unfinished-copy.md) | fixed, and in no release |
 | [The git recipe is refused when a folder empties](git-recipe-is-refused-when-a-folder-empties.md) | fixed |
 | [Versions that a recovery lacks free their write-once names](given-up-versions-free-their-write-once-names.md) | fixed, wherever a server in reach knows the names; no fix is possible before that |
 | [Many grants at once time out at a far origin](grants-time-out-at-a-far-origin.md) | fixed |
 | [apt that came by HTTP is sent to an HTTPS mirror](http-apt-is-sent-to-an-https-mirror.md) | fixed |
+| [An idle revert's late retry succeeds, though the change is back](idle-reverts-late-retry-succeeds-though-the-change-is-back.md) | fixed |
+| [The retry of a revert that changed nothing is refused](idle-reverts-retry-is-refused.md) | fixed |
 | [`immutable add` reads no audit log past a recovery](immutable-add-reads-no-audit-log-past-a-recovery.md) | fixed |
 | [A taken-down file counts as rewritten](immutable-calls-a-taken-down-file-rewritten.md) | fixed |
 | [An index behind three symlinks is unchecked](index-behind-three-symlinks-is-unchecked.md) | fixed |
@@ -1154,6 +1164,7 @@ Those that had no page above.
 | [A job was refused after the revert of a package named log4cplus](job-is-refused-after-the-revert-of-a-package-named-log4cplus.md) | fixed |
 | [A job that is run again reverts somebody else's version](job-run-again-reverts-somebody-elses-version.md) | fixed |
 | [A job that is run again with a new key is dropped](job-run-again-with-a-new-key-is-dropped.md) | fixed |
+| [A job that first ran on 0.8.0 undid a revert under a new key](job-that-first-ran-on-0.8-undoes-a-revert-under-a-new-key.md) | fixed |
 | [A job that landed its own stage undid a revert](job-that-lands-its-own-stage-undoes-a-revert.md) | fixed |
 | [A job that rewrote a conda, pip or Helm index was refused after another's revert](job-that-rewrites-a-conda-pip-or-helm-index-is-refused-after-anothers-revert.md) | fixed |
 | [A job that rewrote rpm metadata was refused after another's revert](job-that-rewrites-rpm-metadata-is-refused-after-anothers-revert.md) | fixed |
@@ -1164,7 +1175,7 @@ Those that had no page above.
 | [A job's rerun replaced a reverted keyring or index.html](jobs-rerun-replaces-a-reverted-keyring-or-index-html.md) | fixed |
 | [A job's rerun that raced the revert undid it](jobs-rerun-that-races-the-revert-undoes-it.md) | fixed |
 | [A rerun with a numbered package undid the revert of sources.list](jobs-rerun-with-a-numbered-package-undoes-the-revert-of-sources-list.md) | fixed |
-| [A rerun with a zipped log undid the revert of an index](jobs-rerun-with-a-zipped-log-undoes-the-revert-of-an-index.md) | fixed, but for other bytes beside another numbered archive |
+| [A rerun with a zipped log undid the revert of an index](jobs-rerun-with-a-zipped-log-undoes-the-revert-of-an-index.md) | fixed |
 | [A job's `revert --of-id` undoes another job's version](jobs-revert-of-id-undoes-another-jobs-version.md) | fixed |
 | [`keep_free` blocks repairs](keep-free-blocks-repairs.md) | fixed |
 | [`keep_free` without a unit keeps nothing](keep-free-without-a-unit-keeps-nothing.md) | fixed |
@@ -1177,17 +1188,22 @@ Those that had no page above.
 | [A key in a small xz or bzip2 file was published](key-in-a-small-xz-or-bzip2-is-published.md) | fixed |
 | [A key in a v7 tar or a binary cpio was published](key-in-a-v7-tar-or-binary-cpio-is-published.md) | fixed |
 | [A key in a zip's member after a .gz was published](key-in-a-zip-member-after-a-gz-is-published.md) | fixed |
+| [A key in an RPM with an lzma payload was published](key-in-an-lzma-rpm-is-published.md) | fixed |
 | [A mirror with no key keeps a missed takedown to itself](keyless-mirror-keeps-a-missed-takedown-to-itself.md) | fixed |
 | [A keyless mirror waits behind every small read on a full link](keyless-mirror-waits-behind-every-small-read-on-a-full-link.md) | fixed |
 | [A killed redirector mixes a lone micromamba](killed-redirector-mixes-a-lone-micromamba.md) | fixed |
+| [The fault runner asks a recovery for what nobody had](lab-asks-a-recovery-for-what-nobody-had.md) | fixed |
+| [The fault runner takes a retry's right refusal for a broken promise](lab-takes-a-retrys-right-refusal-for-a-fault.md) | fixed |
 | [Landing a stage in parts undoes a revert](landing-in-parts-undoes-a-revert.md) | fixed |
 | [A landing overtakes a `stage remove`](landing-overtakes-a-stage-remove.md) | fixed |
+| [A landing's retry is refused with a false reason](landings-retry-is-given-a-false-reason.md) | fixed |
 | [Saving a large checkpoint takes a mirror past its memory](large-checkpoint-passes-a-mirrors-memory.md) | fixed |
 | [A large landing with a tree ignores `--overwrite`](large-landing-with-a-tree-ignores-overwrite.md) | fixed |
 | [A queued push whose key is late takes the link from the sync](late-key-keeps-a-queued-push-going.md) | fixed |
 | [A later revision that excludes a folder cancels its check](later-revision-that-excludes-a-folder-cancels-its-check.md) | fixed |
 | [`/latest` sticks after a recovery, with `origin_urls`](latest-sticks-after-a-recovery-with-origin-urls.md) | fixed |
 | [`/latest` sticks when a peer leaves, beside an origin that takes only GET](latest-sticks-when-a-peer-leaves-beside-a-get-only-origin.md) | fixed |
+| [A leader that lacks a rotted stage refuses every publish](leader-that-lacks-a-rotted-stage-refuses-every-publish.md) | open |
 | [A limit that a reload sets charges all past traffic](limit-set-by-a-reload-charges-all-past-traffic.md) | fixed |
 | [A list lands ahead of its whole pool](list-lands-ahead-of-its-whole-pool.md) | fixed, but for an apt list with no `Release` |
 | [A list or Release that apt can't parse replaces a sound one](list-or-release-that-apt-cant-parse-replaces-a-sound-one.md) | fixed |
@@ -1197,6 +1213,7 @@ Those that had no page above.
 | [A lone pacman with parallel downloads is mixed](lone-parallel-pacman-is-mixed.md) | fixed |
 | [A lone zypper is taken for a crowd](lone-zypper-is-taken-for-a-crowd.md) | fixed |
 | [A long burst hides a tagged version's date](long-burst-hides-a-tagged-versions-date.md) | fixed |
+| [A file that was mended long ago was refused after a recovery](long-mended-file-is-refused-after-a-recovery.md) | fixed |
 | [Files of 5 MB from zstd --long=31 still took the publisher gigabytes](long-zstd-files-of-5-mb-still-take-the-publisher-gigabytes.md) | fixed |
 | [Machines at one address are mixed](machines-at-one-address-are-mixed.md) | fixed for apt and pacman; a limit for dnf 4 and zypper |
 | [Many copies at once pass the origin's memory](many-copies-at-once-pass-the-origins-memory.md) | fixed |
@@ -1217,7 +1234,9 @@ Those that had no page above.
 | [A missed mirror never offers versions from before a rotation](missed-mirror-never-offers-versions-before-a-rotation.md) | fixed |
 | [A mount fetches every listing again beside a mirror that is behind](mount-fetches-every-listing-again-beside-a-mirror-that-is-behind.md) | fixed |
 | [A mount gives no `latest` once its state's disk is full](mount-gives-no-latest-once-its-state-disk-is-full.md) | fixed |
+| [A mount waits a second for each taken-down file beside a frozen server](mount-waits-a-second-for-each-taken-down-file-beside-a-frozen-server.md) | fixed, and in no release |
 | [A mount's readers wait a timeout each, in turn](mounts-readers-wait-a-timeout-each-in-turn.md) | fixed |
+| [An origin that has moved or been recovered lets a restored site go back](moved-or-recovered-origin-lets-a-restored-site-go-back.md) | partly fixed (a recovery still forgets) |
 | [A name that was deleted before its pattern splices a download](name-deleted-before-the-pattern-is-reused-and-splices.md) | fixed |
 | [A narrow key's symlink bans names outside its prefix](narrow-keys-symlink-bans-names-outside-its-prefix.md) | fixed |
 | [A new component's list, and then its Release, landed with no pool](new-components-list-then-its-release-lands-with-no-pool.md) | fixed |
@@ -1225,6 +1244,7 @@ Those that had no page above.
 | [A working copy's new deletion is taken for a reverted one](new-deletion-is-taken-for-a-reverted-one.md) | no fault of the product; the lab's workload is mended |
 | [A new folder isn't found while the mirrors are behind](new-folder-is-not-found-while-mirrors-are-behind.md) | fixed |
 | [A mirror whose lanes are new reads a version twice](new-lanes-bring-a-version-twice.md) | fixed |
+| [A new Python project is not found at the redirector](new-python-project-is-not-found-at-the-redirector.md) | fixed for uv's usual case, and in no release; open behind a proxy, where 0.8.0 passes |
 | [A new redirector never starts while the origin is down](new-redirector-never-starts-while-the-origin-is-down.md) | fixed |
 | [Before the first publish, a redirector said that no source was answering](new-redirector-says-no-source-answers.md) | fixed |
 | [An odd conda index stops all large indexes](odd-conda-index-stops-all-large-indexes.md) | fixed |
@@ -1238,6 +1258,7 @@ Those that had no page above.
 | [`--once` vouches for a restored disk on one source's word](once-vouches-for-a-restored-disk-on-one-sources-word.md) | fixed |
 | [One --allow-missing excuses every later index](one-allow-missing-excuses-later-indexes.md) | fixed |
 | [One apt update names two versions](one-apt-update-names-two-versions.md) | fixed; [parallel clients](parallel-update-names-two-versions.md) have a remainder |
+| [One collection's new dnf package breaks every source on 0.8.0](one-collections-new-dnf-package-breaks-every-source-on-0.8.0.md) | fixed, and in no release |
 | [One command under sudo empties the admin's notes](one-command-under-sudo-empties-the-admins-notes.md) | fixed |
 | [One key's index holds another key's file](one-keys-index-holds-anothers-file.md) | open; no fix is possible without a new declaration |
 | [A one-node origin's old disk gives nothing back](one-node-origins-old-disk-gives-nothing-back.md) | fixed |
@@ -1261,9 +1282,12 @@ Those that had no page above.
 | [pacman's service mixes a refresh round a slow repository](pacman-service-mixes-round-a-slow-repository.md) | fixed |
 | [pacman's service refuses to refresh after the wrapper](pacman-service-refuses-to-refresh-after-the-wrapper.md) | fixed |
 | [A restart of pacman's service mixes a refresh](pacman-service-restart-mixes-a-refresh.md) | fixed |
+| [pacman's service stays stale after the clock is set back](pacman-service-stays-stale-after-the-clock-is-set-back.md) | fixed, and in no release |
 | [pacman's update is mixed when a redirector dies](pacman-update-is-mixed-when-a-redirector-dies.md) | fixed |
+| [pacman's database was refused after a recovery](pacmans-database-is-refused-after-a-recovery.md) | fixed |
 | [pacman's third try mixes in a lost version](pacmans-third-try-mixes-in-a-lost-version.md) | fixed |
 | [A padded pacman database is refused](padded-pacman-database-is-refused.md) | fixed |
+| [Parallel pacman is mixed after a refresh that left a source out](parallel-pacman-is-mixed-after-a-refresh-that-left-a-source-out.md) | fixed |
 | [Parallel pacman is mixed after its service restarts](parallel-pacman-is-mixed-after-its-service-restarts.md) | fixed, and in no release |
 | [Parallel pacman is mixed by its service, with no fault](parallel-pacman-is-mixed-by-its-service-with-no-fault.md) | fixed |
 | [A parallel update names two versions](parallel-update-names-two-versions.md) | fixed after a retry, and for conda's downloads; open for a first move, a prompt and micromamba's probes, where a fix was built and lost |
@@ -1273,8 +1297,13 @@ Those that had no page above.
 | [A pattern freezes a later conda channel](pattern-freezes-a-later-conda-channel.md) | fixed |
 | [A peer that couldn't reach the version gave no index, and passed its health check](peer-without-the-origin-gives-503-and-passes-healthz.md) | fixed |
 | [`pin --at` fails verification beside a rotation](pin-at-beside-a-rotation-fails-verification.md) | fixed |
-| [After a burst, pin sends stock tools to the origin](pin-sends-everybody-to-the-origin-after-a-burst.md) | open |
+| [After a burst, pin sends stock tools to the origin](pin-sends-everybody-to-the-origin-after-a-burst.md) | fixed |
 | [pip and uv are mixed at the redirector](pip-and-uv-are-mixed-at-the-redirector.md) | fixed |
+| [A pip job that ends with a new project keeps failing](pip-job-that-ends-with-a-new-project-keeps-failing.md) | open; 0.8.0 passes |
+| [A pip that builds source packages is mixed](pip-that-builds-source-packages-is-mixed.md) | fixed, but for a slow build behind a proxy, or one whose child follows no source package |
+| [A pip whose build needs a large wheel is mixed](pip-whose-build-needs-a-large-wheel-is-mixed.md) | fixed, if no proxy is between |
+| [pip with a large wheel is a command behind](pip-with-a-large-wheel-is-a-command-behind.md) | open; 0.8.0 passes, and was mixed |
+| [pip with a new project after a large wheel is mixed](pip-with-a-new-project-after-a-large-wheel-is-mixed.md) | fixed, and in no release |
 | [A poller of fewer repositories stays stale](poller-of-fewer-repositories-stays-stale.md) | fixed |
 | [A poller stays stale while redirectors are of two releases](poller-stays-stale-while-redirectors-are-of-two-releases.md) | open; it ends after 30 minutes, or with the upgrade |
 | [A poller that is out of step is mixed at every version](poller-that-is-out-of-step-is-mixed-at-every-version.md) | fixed; its mirror image is a limit |
@@ -1288,8 +1317,14 @@ Those that had no page above.
 | [Pushes that queue leave a mirror far behind](pushes-that-queue-leave-a-mirror-far-behind.md) | fixed |
 | [A quoted `SLIPWAY_PATH` made the redirector give 404 for everything](quoted-path-variable-gives-404.md) | fixed |
 | [rclone can't download a large file at the redirector](rclone-cant-download-a-large-file-at-the-redirector.md) | no safe fix; a limit, as for any blind resume |
-| [`rclone copyto` stays stale](rclone-copyto-stays-stale.md) | open |
+| [`rclone copyto` stays stale](rclone-copyto-stays-stale.md) | fixed |
+| [An rclone job that copies the pool first stays stale](rclone-job-that-copies-the-pool-first-stays-stale.md) | fixed, and in no release |
+| [An rclone job that fetches a file and then syncs stays stale](rclone-job-that-fetches-a-file-and-then-syncs-stays-stale.md) | fixed, and in no release; open behind a proxy, where 0.8.0 passes |
+| [An rclone job that then leaves the pool out stays stale](rclone-job-that-then-leaves-the-pool-out-stays-stale.md) | fixed, and in no release |
+| [An rclone job with trailing slashes stays stale](rclone-job-with-trailing-slashes-stays-stale.md) | fixed, and in no release; open behind a proxy, where 0.8.0 passes |
 | [rclone mount cuts a large file in silence](rclone-mount-silently-cuts-a-large-file.md) | fixed, and in no release |
+| [An rclone sync after a download of its sums is mixed](rclone-sync-after-a-download-of-its-sums-is-mixed.md) | fixed, and in no release |
+| [An rclone sync after a look at a subfolder is mixed](rclone-sync-after-a-look-at-a-subfolder-is-mixed.md) | fixed, and in no release |
 | [An rclone sync of a repository stays stale](rclone-sync-of-a-repository-stays-stale.md) | fixed |
 | [An rclone sync of many folders stays stale](rclone-sync-of-many-folders-stays-stale.md) | fixed |
 | [A recent time gets 503 while the origin lacks a majority](recent-time-gets-503-while-the-origin-lacks-a-majority.md) | fixed |
@@ -1302,9 +1337,11 @@ Those that had no page above.
 | [A recovery calls a version reverted that never was](recovery-calls-a-version-reverted-that-never-was.md) | fixed |
 | [A recovery ends jobs' keys, and may forget which stages were open](recovery-ends-jobs-keys.md) | open |
 | [A recovery forgets a job's revert that only mirrors had](recovery-forgets-a-jobs-revert-that-only-mirrors-had.md) | fixed, if a log or backup has the job |
+| [A recovery forgets a reverted job that staged on 0.8.0](recovery-forgets-a-reverted-job-that-staged-on-0.8.md) | fixed, for a backup that 0.9.0 took |
 | [A recovery forgets the embargo of a stage that it loses](recovery-forgets-an-embargo.md) | fixed, if any node or backup has the stage; no fix is possible otherwise |
-| [A recovery forgets which jobs were reverted](recovery-forgets-which-jobs-were-reverted.md) | fixed, unless no log or backup has the job and no server has its files |
+| [A recovery forgets which jobs were reverted](recovery-forgets-which-jobs-were-reverted.md) | fixed, as far as anything that survives can tell |
 | [A recovery lets a rerun undo a later revert](recovery-lets-a-rerun-undo-a-later-revert.md) | fixed, for reverts in the week after the recovery |
+| [After a recovery, a rerun undoes a revert that was made on 0.8.0](recovery-lets-a-rerun-undo-a-revert-made-on-0.8.md) | partly fixed (not for a revert with a message of its own, or whose version has expired, unless a backup has it) |
 | [A recovery of a long history forgets the newest job's revert](recovery-of-a-long-history-forgets-the-newest-jobs-revert.md) | fixed |
 | [A recovery shuts new apt machines out of a suite with a binary Release.gpg](recovery-shuts-new-apt-out-of-a-suite-with-a-binary-release-gpg.md) | fixed, and in no release |
 | [A recovery that misses a rotation strands readers](recovery-that-misses-a-rotation-strands-readers.md) | partly fixed (not with an outdated `root.key.lists`) |
@@ -1321,7 +1358,9 @@ Those that had no page above.
 | [A repeated takedown erases a mended file](repeated-takedown-erases-a-mended-file.md) | fixed |
 | [`repo-add` after a revert is refused](repo-add-after-a-revert-is-refused.md) | fixed |
 | [reprepro's suite still landed ahead of its whole pool](reprepros-suite-still-lands-ahead-of-its-whole-pool.md) | fixed |
+| [A rerun deleted a restored suite again after a recovery](rerun-deletes-a-restored-suite-again-after-a-recovery.md) | fixed |
 | [A rerun undoes a large revert that only mirrors had](rerun-undoes-a-large-revert-that-only-mirrors-had.md) | fixed |
+| [A rerun undid a revert that was made in a burst, after a recovery](rerun-undoes-a-revert-made-in-a-burst-after-a-recovery.md) | fixed |
 | [A rerun undoes a revert that a missed mirror returned](rerun-undoes-a-revert-that-a-missed-mirror-returned.md) | fixed |
 | [A rerun undoes the revert of a returned stage](rerun-undoes-the-revert-of-a-returned-stage.md) | fixed, for reverts in the week after the recovery |
 | [A rerun with one other file name undoes a revert](rerun-with-one-other-file-name-undoes-a-revert.md) | fixed |
@@ -1346,6 +1385,7 @@ Those that had no page above.
 | [`revert --of-id` undoes others' changes after a recovery](revert-of-an-id-undoes-others-after-recover.md) | fixed |
 | [The revert recipe refuses a suite's symlink](revert-recipe-refuses-a-suite-symlink.md) | fixed |
 | [A revert that no server kept is undone by a recovered stage](revert-that-no-server-kept-is-undone-by-a-recovered-stage.md) | fixed |
+| [A revert's late retry waits 8 s for a frozen node](reverts-late-retry-waits-for-a-frozen-node.md) | fixed |
 | [`revoke` succeeds unmirrored when the public URL is down](revoke-succeeds-unmirrored-when-the-public-url-is-down.md) | fixed |
 | [A `revoke` that was run again stayed unconfirmed in the notes](revoke-that-is-run-again-stays-unconfirmed-in-the-notes.md) | fixed |
 | [A revoked key's revision came back from an old node, and landed](revoked-keys-revision-comes-back-from-an-old-node-and-lands.md) | fixed |
@@ -1359,16 +1399,23 @@ Those that had no page above.
 | [A rotten audit log stops landings for good](rotten-audit-log-stops-landings-for-good.md) | fixed |
 | [An rpm index with whole URLs is refused](rpm-index-with-full-urls-is-refused.md) | fixed |
 | [Saving the catalog passed the origin's memory](saving-the-catalog-passes-the-origins-memory.md) | fixed |
+| [A script gets an old listing and new sums](script-gets-an-old-listing-and-new-sums.md) | the regression is fixed, and in no release; open for a publish between the two requests |
 | [A script that checks each download stays stale](script-that-checks-each-download-stays-stale.md) | fixed |
+| [A script that polls a listing stays stale](script-that-polls-a-listing-stays-stale.md) | fixed, and in no release |
 | [A second pattern spins the leader](second-immutable-pattern-spins-the-leader.md) | fixed |
+| [A second `rclone cat` is a command behind](second-rclone-cat-is-a-command-behind.md) | fixed, and in no release |
 | [A second recovery lets a returned job's id land twice](second-recovery-lets-a-returned-jobs-id-land-twice.md) | fixed |
 | [A second recovery loses a returned stage](second-recovery-loses-a-returned-stage.md) | fixed |
 | [A second recovery never asks the first one's old nodes](second-recovery-never-asks-the-old-nodes.md) | fixed |
 | [The second returned stage conflicts with the first](second-returned-stage-conflicts-with-the-first.md) | fixed |
-| [A matrix's second wheel is refused after the first's revert](second-wheel-of-a-matrix-is-refused-after-the-firsts-revert.md) | open; no fix is possible without letting a rerun through |
+| [A second start beside a full node stops publishing for good](second-start-beside-a-full-node-never-resumes.md) | partly fixed (a node that is away until the others have begun to count still needs a vouch) |
+| [A matrix's second wheel was refused after the first's revert](second-wheel-of-a-matrix-is-refused-after-the-firsts-revert.md) | fixed |
 | [A second write-once download gets the old sums](second-write-once-download-gets-the-old-sums.md) | fixed |
 | [`setup` installs the key that was just replaced](setup-installs-the-key-that-was-just-replaced.md) | fixed |
+| [A sibling with signed checksums or OpenWrt's index was refused](sibling-with-signed-checksums-or-an-openwrt-index-is-refused.md) | fixed |
+| [A signal makes a full socket pass for writable](signal-makes-a-full-socket-writable.md) | fixed |
 | [A signature is older than the file before it](signature-is-older-than-the-file-before-it.md) | fixed |
+| [A dnf 4 that checks signatures fails once after a recovery](signed-dnf4-fails-once-after-a-recovery.md) | open; 0.8.0 passes |
 | [Sites that name each other flood their source with watermarks](sites-that-name-each-other-flood-their-source-with-watermarks.md) | fixed |
 | [A skipped version stops a slow mirror from jumping](skipped-version-stops-a-slow-mirror-from-jumping.md) | fixed |
 | [.slipwaypartial misses a compressed name](slipwaypartial-misses-a-compressed-name.md) | fixed |
@@ -1382,7 +1429,8 @@ Those that had no page above.
 | [`stage remove` of one file takes its neighbours out](stage-remove-of-one-file-takes-its-neighbours-out.md) | fixed |
 | [`stage remove` refuses a staged deletion](stage-remove-refuses-a-staged-deletion.md) | fixed |
 | [A stage that was spread after a restart was dated at the last version](stage-that-is-spread-after-a-restart-is-dated-at-the-last-version.md) | fixed |
-| [A stage with a lost object takes no additions once nodes have joined](stage-with-a-hole-takes-no-additions-once-nodes-join.md) | open |
+| [A stage with a hole held up all publishing beside a frozen node](stage-with-a-hole-holds-up-all-publishing-beside-a-frozen-node.md) | fixed |
+| [A stage with a lost object took no additions once nodes had joined](stage-with-a-hole-takes-no-additions-once-nodes-join.md) | fixed |
 | [A staged job's rerun was called another change after a recovery](staged-jobs-rerun-is-called-another-change-after-a-recovery.md) | fixed |
 | [A staged working copy is sent in a circle after a reverted fix](staged-working-copy-is-sent-in-a-circle-after-a-reverted-fix.md) | fixed |
 | [Stages past the limit stop backups and spreading](stages-past-the-limit-stop-backups-and-spreading.md) | fixed |
@@ -1413,32 +1461,44 @@ Those that had no page above.
 | [A takedown waits two days after a first copy](takedown-waits-two-days-after-a-first-copy.md) | fixed |
 | [A takedown with a key from a variable is lost](takedown-with-a-key-from-a-variable-is-lost.md) | fixed |
 | [A thawed relay stays demoted](thawed-relay-stays-demoted.md) | fixed |
+| [A copy of a tree is mixed by a publish](tree-copy-is-mixed-by-a-publish-at-the-redirector.md) | fixed |
 | [A tree with many suites can't be imported](tree-with-many-suites-cant-be-imported.md) | fixed |
 | [apt without the key keeps a lost index of a suite that was signed again](trusting-apt-keeps-a-lost-index-of-a-suite-signed-again.md) | fixed, and in no release |
 | [After a recovery, apt without the archive's key keeps a lost index, and exits 0](trusting-apt-keeps-a-lost-index.md) | fixed for a suite that has `Release.gpg`; open for one with `InRelease` alone |
 | [Two `.db` downloads after another file disagree with their sums](two-db-downloads-after-another-disagree-with-their-sums.md) | fixed |
 | [Two `.db` downloads disagree with their sums](two-db-downloads-disagree-with-their-sums.md) | fixed |
+| [Two reboots beside a proven leader and a full node stop publishing](two-reboots-beside-a-proven-leader-never-resume.md) | open (a vouch or room ends it) |
 | [Two refreshes at pacman's service mix](two-refreshes-at-the-pacman-service-mix.md) | fixed |
 | [Two returned stages bring back a deleted file](two-returned-stages-bring-back-a-deleted-file.md) | fixed |
 | [An unchanged file in a later revision lands a withdrawn copy](unchanged-file-in-a-later-revision-lands-a-withdrawn-copy.md) | fixed |
 | [A former witness that is never reached again vouches for a restored disk](unreached-former-witness-vouches-for-a-restored-disk.md) | partly fixed (it now takes an origin that can't be asked, too; no rule ends that and keeps the other promises) |
-| [Sums that were never read are old after a restart, or 17 downloads](unread-sums-are-old-after-a-restart-or-17-downloads.md) | open; 0.8.0 passes |
+| [Sums that were never read are old after a restart, or 17 downloads](unread-sums-are-old-after-a-restart-or-17-downloads.md) | fixed, but for a crash or downloads from over 16 folders, where stale is the safe answer |
 | [A version that nobody had taken stayed on offer after its only holder died](untaken-version-whose-packages-died-with-the-origin-stays-on-offer.md) | fixed |
 | [Following the advice of `recover` lost a missed mirror's versions](up-to-advice-loses-a-missed-mirrors-versions.md) | fixed |
+| [An upgrade after many revocations ends all warrants](upgrade-after-many-revocations-ends-all-warrants.md) | fixed |
 | [The upgrade guide's step erases a mended file](upgrade-step-erases-a-mended-file.md) | fixed |
 | [uv gets 412 for a wheel](uv-gets-412-for-a-wheel.md) | fixed |
-| [uv stays stale at the redirector](uv-stays-stale-at-the-redirector.md) | open |
+| [uv stays stale at the redirector](uv-stays-stale-at-the-redirector.md) | fixed; behind a proxy it can be one command behind |
+| [uv with a new project is mixed](uv-with-a-new-project-is-mixed.md) | fixed, and in no release |
 | [A thawed origin node gives 410 soon after its `/latest` named the version](version-expires-early-at-a-thawed-node.md) | no promise is broken; it was the node's lag |
 | [A version that a poll brings comes without its patch](version-from-a-poll-comes-without-its-patch.md) | fixed |
 | [The `watch` recipe can't go on after an expiry](watch-recipe-cant-go-on-after-an-expiry.md) | fixed |
 | [Behind Varnish, wget saves gzip in place of a text file](wget-behind-varnish-saves-gzip-in-place-of-a-text-file.md) | fixed, and in no release |
-| [A second `wget -r` of an rpm repository gets the old `repomd.xml`](wget-copy-of-an-rpm-repository-gets-an-old-repomd.md) | open |
+| [A copy by wget is mixed by a publish before its `robots.txt`](wget-copy-is-mixed-by-a-publish-before-its-robots-txt.md) | fixed |
+| [A copy by wget is mixed when its `robots.txt` passes for a poll](wget-copy-is-mixed-when-its-robots-txt-passes-for-a-poll.md) | fixed, and in no release |
+| [A second `wget -r` of a pacman or conda tree gets the old index](wget-copy-of-a-pacman-or-conda-tree-gets-an-old-index.md) | fixed, and in no release |
+| [A second `wget -r` of an rpm repository gets the old `repomd.xml`](wget-copy-of-an-rpm-repository-gets-an-old-repomd.md) | fixed |
+| [A copy of two folders by wget is mixed](wget-copy-of-two-folders-is-mixed.md) | open; a fix was built and undone |
 | [wget is spliced behind an nginx that says keep-alive](wget-is-spliced-behind-an-nginx-that-says-keep-alive.md) | fixed, and in no release |
+| [After one download, `wget -m` gets new sums and an old listing](wget-mirror-after-one-download-gets-new-sums-and-an-old-listing.md) | fixed, and in no release |
 | [`wget -m` gets new sums and an old listing](wget-mirror-gets-new-sums-and-an-old-listing.md) | fixed |
+| [`wget -m --referer` stays stale](wget-mirror-with-a-referer-stays-stale.md) | fixed, and in no release |
 | [A wget script that lists a folder twice is mixed](wget-script-that-lists-twice-is-mixed.md) | fixed |
-| [Behind a proxy, a recursive Wget2 gets no download](wget2-mirrors-no-download-behind-a-proxy.md) | fixed, and in no release |
+| [Wget2's resume is wrong behind a cache](wget2-is-spliced-behind-a-cache.md) | fixed, while a mirror of 0.9.0 has the file |
+| [Behind a proxy, a recursive Wget2 gets no download](wget2-mirrors-no-download-behind-a-proxy.md) | fixed |
 | [Whoever answers at a peer's URL is a peer](whoever-answers-at-a-peers-url-is-a-peer.md) | fixed |
 | [A witness behind a balancer vouches for a restored disk](witness-behind-a-balancer-vouches-for-a-restored-disk.md) | fixed while the origin can be asked; [what remains](unreached-former-witness-vouches-for-a-restored-disk.md) is shared with a former witness |
 | [A write-once download, or a `.db`, disagrees with its sums](write-once-or-db-download-disagrees-with-its-sums.md) | fixed |
 | [An xz patch passes a mirror's memory](xz-patch-passes-a-mirrors-memory.md) | fixed |
 | [xz patches pass the origin's memory](xz-patches-pass-the-origins-memory.md) | fixed |
+| [zypper with a large repository is a command behind](zypper-with-a-large-repository-is-a-command-behind.md) | open; 0.8.0 is worse |
