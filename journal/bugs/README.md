@@ -1401,7 +1401,7 @@ Those that had no page above.
 | [Saving the catalog passed the origin's memory](saving-the-catalog-passes-the-origins-memory.md) | fixed |
 | [A script gets an old listing and new sums](script-gets-an-old-listing-and-new-sums.md) | the regression is fixed, and in no release; open for a publish between the two requests |
 | [A script that checks each download stays stale](script-that-checks-each-download-stays-stale.md) | fixed |
-| [A script that polls a listing stays stale](script-that-polls-a-listing-stays-stale.md) | fixed, and in no release |
+| [A script that polls a listing stays stale](script-that-polls-a-listing-stays-stale.md) | fixed, but for the first minute |
 | [A second pattern spins the leader](second-immutable-pattern-spins-the-leader.md) | fixed |
 | [A second `rclone cat` is a command behind](second-rclone-cat-is-a-command-behind.md) | fixed, and in no release |
 | [A second recovery lets a returned job's id land twice](second-recovery-lets-a-returned-jobs-id-land-twice.md) | fixed |

@@ -1,6 +1,6 @@
 # A script that polls a listing stays stale
 
-State: fixed, and in no release
+State: fixed, but for the first minute
 
 **Found by** a model that read [the fix for an old listing](script-gets-an-old-listing-and-new-sums.md), which had caused it.
 
@@ -12,4 +12,4 @@ State: fixed, and in no release
 
 **Test.** `TestAScriptThatPollsAnOldListingMovesAfterAMinute`, seen to fail without the fix, and the case.
 
-**Cost.** Such a script still waits for that minute, since its sums must fit what it lists. 0.8.0 gave it the new listing at once.
+**Cost.** Such a script still waits for that minute, since its sums must fit what it lists. 0.8.0 gave it the new listing at once. `TestKnownAScriptThatPollsAListingSeesANewFileAtOnce` shows that.

@@ -435,3 +435,21 @@ func TestASyncThatStallsBeforeAnEarlierCommandsFolderKeepsItsVersion(t *testing.
 		})
 	}
 }
+
+func TestKnownAScriptThatPollsAListingSeesANewFileAtOnce(t *testing.T) {
+	simulate(t, func(s *site) {
+		s.start()
+		s.replace("1", "r/SHA256SUMS")
+		s.wantBody("1", "/r/SHA256SUMS", "User-Agent", wget)
+		s.replace("2", "r/SHA256SUMS", "r/added")
+		var fault error
+		for range 10 {
+			time.Sleep(time.Second)
+			fault = nil
+			if listing := s.get("/r/", "User-Agent", wget).body; !strings.Contains(listing, "added") {
+				fault = fmt.Errorf("it still lists %s", listing)
+			}
+		}
+		testbug.Known(s.t, "script-that-polls-a-listing-stays-stale", fault)
+	})
+}
