@@ -159,3 +159,6 @@ keyless servers in a takedown's report; a source that is closed throughout; a sh
 | The tests of signed dnf 5, and `TestACopyOfTwoFoldersHasOneVersion` | They went with fixes that were undone, and were in no release. Each demand is an expected failure again. |
 | The judge and [what a recovery couldn't keep](bugs/lab-asks-a-recovery-for-what-nobody-had.md) | Rightly looser. One blind spot is left: an addition that was under way at the loss is excused even if its first run never reached the origin. That is one addition for each stager. |
 | The recorder of 0.9.0's log | It only adds entries. No earlier release's record changed. |
+| `TestAStopLeavesNoDoubtOfWhatWasDownloaded` | The same assertions. It no longer tries a stop that overtakes a visit's change, which gives old sums as a crash does. |
+| `TestAListingFitsTheSumsThatFollowIt`, `TestAJobOfSeveralRclones…` | Were expected to fail, and are wider. rclone now keeps its connection, as the real one does. The first demand stays an expected failure behind a proxy. |
+| `restoreAfter` | The same check, passed to a function |
