@@ -83,3 +83,9 @@ The choice throughout was to be stale before being mixed, so several tools are n
 The slowest first copy took 7.5, 6.5 and 7.4 s, against 6.7, 7.5 and 12.8.
 
 **Stored data** of 0.4.0 to 0.8.0 passed all 99 checks on 85c64371, and a running 0.8.0 cluster was upgraded a node at a time. 0.3.0 failed one of 84, for [a known limit](bugs/rebooted-slow-mirror-serves-no-latest.md).
+
+**After the last fix,** the outside check ran 16 kinds of run on seeds 99500 to 99515, with nothing tolerated, and 15 passed. None lost a publish or gave a wrong answer.
+In 99503 a second `recover` changed nothing and asked to be run again, saying that the old origin had gone on. The checker doesn't do that, and what had moved was not traced.
+
+**The older cases** then ran beside that check and CI, at a load of three times the cores. The three in `limits` show their limits. `mark-deleted-while-running` failed once, with exit 6, and passed three times afterwards; it was not traced.
+Two others couldn't set up, and did later. Three need a `.slipwaypartial`, and have [ported copies](experiments/cases-0.9). `embargoed-file-lands-during-a-rolling-upgrade` and `up-to-misses-trusted-versions` did not set up, as before.
